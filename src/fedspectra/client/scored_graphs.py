@@ -31,7 +31,7 @@ from fedspectra.repair import Repair, extend_repair
 from fedspectra.repair.changes import Change
 from fedspectra.signature import compute_signature
 from fedspectra.signature.compute import VolumeOrigin, create_volume_origin
-from fedspectra.signature.report import create_snapshot_report
+from fedspectra.signature.report import APPENDED_SHARE, create_snapshot_report
 from fedspectra.system.files import write_atomically
 from fedspectra.tables import BankSource
 
@@ -269,6 +269,8 @@ class ScoredGraphs:
         if record and self.current:
             previous_id = record.previous_snapshot_id
             graph = self.current.graph
+            if 0 < snapshot.new_row_start < (1 - APPENDED_SHARE / 2) * graph.snapshot_row_count:
+                self._counted_window = None  # The removed rows may have had its fault.
             if 0 < snapshot.new_row_start == snapshot.transfer_count:
                 has_removed_rows = snapshot.transfer_count < graph.snapshot_row_count
             else:

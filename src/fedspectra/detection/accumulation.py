@@ -40,6 +40,7 @@ def add_evidence(
     evidence_by_source: Mapping[str, Evidence],
     context: RoundContext,
     other_findings: Sequence[Finding] = (),
+    is_date_only: bool = False,
 ) -> dict[str, Sequence[Interval]]:
     """Add the intervals after `bank`'s cursors to `bank`, and return them by source.
 
@@ -59,6 +60,8 @@ def add_evidence(
             if source in ROW_SOURCES:
                 bank.scored_version = context.version
             add_interval(bank, source, interval, context, other_findings)
+            if is_date_only and source == STREAM_SOURCE:
+                _record_faulty_slot_count(bank)
             if substitute := create_substitute_interval(bank, source, interval, evidence_by_source):
                 add_interval(bank, *substitute, context, other_findings)
     return counted
@@ -131,6 +134,20 @@ def list_findings(bank: BankState, context: RoundContext) -> list[Finding]:
         )
         findings.append(finding)
     return findings
+
+
+def _record_faulty_slot_count(bank: BankState) -> None:
+    """Raise the `faulty_slot_counts` of the open incident to the slots of its stream's alarms."""
+    slot_counts = [
+        each.slot_count
+        for name, each in bank.accumulators.items()
+        if each.is_alarmed and not each.recovery and STATISTICS[name].source == STREAM_SOURCE
+    ]
+    if slot_counts and (incident := get_open_incident(bank.incidents)):
+        versions = {str(each.opened_version) for each in bank.incidents}
+        counts = {key: each for key, each in bank.faulty_slot_counts.items() if key in versions}
+        version = str(incident.opened_version)
+        bank.faulty_slot_counts = counts | {version: max(counts.get(version, 0.0), *slot_counts)}
 
 
 def _end_recovered_alarms(bank: BankState) -> int | None:

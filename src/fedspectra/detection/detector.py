@@ -108,9 +108,11 @@ class Detector:
         bank = (stored or BankState()).copy()
         if client_id in accepted_baselines:
             bank.accumulators, bank.clock = {}, None
+            has_signature_alarm = bool(bank.window.kind or bank.accounts.alarms)
             self._signatures.accept_bank(bank)
-            version = self._context.version
-            bank.incidents = accept_open_incident(bank.incidents, version, bank.data_time)
+            bank.incidents = accept_open_incident(
+                bank.incidents, self._context.version, bank.data_time, has_signature_alarm
+            )
         return bank
 
     def _decide_contribution(
@@ -123,7 +125,8 @@ class Detector:
         """Add `contribution` to `bank`, and return the decision."""
         context, previous_time = self._context, bank.data_time
         bank.update_norm = contribution.update_norm
-        counted = add_evidence(bank, contribution.evidence, context, other_findings)
+        is_date_only = contribution.feed is not None and contribution.feed.latest_time is None
+        counted = add_evidence(bank, contribution.evidence, context, other_findings, is_date_only)
         if contribution.feed:
             template = Interval(
                 token="",
@@ -140,6 +143,8 @@ class Detector:
 
         findings = [*list_findings(bank, context), *other_findings]
         bank.incidents = update_incidents(bank.incidents, findings, context.version, bank.data_time)
+        if contribution.feed and bank.incidents:
+            bank.last_feed, bank.feed_version = contribution.feed, context.version
         diagnosis = None
         if incident := get_open_incident(bank.incidents):
             diagnosis = Diagnosis(

@@ -130,25 +130,41 @@ def update_incidents(
 
 
 def accept_open_incident(
-    incidents: tuple[Incident, ...], version: int, data_time: int | None
+    incidents: tuple[Incident, ...],
+    version: int,
+    data_time: int | None,
+    has_signature_alarm: bool = False,
 ) -> tuple[Incident, ...]:
     """Return `incidents` with the current one accepted, and its parts before any revocations.
 
-    The current one is open, or a revocation has closed it shortly before `data_time`.
+    The current one is open, or a revocation has closed it shortly before `data_time`. A revoked
+    one without an onset is current while the bank `has_signature_alarm`.
     """
     if not incidents:
         return incidents
     if (current := incidents[-1]).is_open:
         current = replace(current, ended_at=data_time)
-    elif current.is_accepted or not _is_continued_at(current, data_time):
+    elif current.is_accepted or not (
+        _is_continued_at(current, data_time)
+        or (has_signature_alarm and _is_revoked_without_onset(current))
+    ):
         return incidents
     incidents = (*incidents[:-1], replace(current, closed_version=version))
     first = len(incidents) - 1
     while first and incidents[first - 1].kind == current.kind:
-        if not _is_continued_at(incidents[first - 1], incidents[first].started_at):
+        earlier, later = incidents[first - 1 : first + 1]
+        # The alarms of a signature outlast a revocation, and keep their first snapshot.
+        has_same_alarm = (
+            _is_revoked_without_onset(earlier) and earlier.first_snapshot == later.first_snapshot
+        )
+        if not (has_same_alarm or _is_continued_at(earlier, later.started_at)):
             break
         first -= 1
     return (*incidents[:first], *(replace(each, is_accepted=True) for each in incidents[first:]))
+
+
+def _is_revoked_without_onset(incident: Incident) -> bool:
+    return incident.is_revoked and incident.started_at is None
 
 
 def _is_continued_at(incident: Incident, time: int | None) -> bool:

@@ -12,7 +12,7 @@ from fedspectra.detection.clocks import FeedClock
 from fedspectra.detection.incidents import get_open_incident, update_incidents
 from fedspectra.detection.window.record import WindowRecord
 from fedspectra.protocol.base import ClientId
-from fedspectra.protocol.evidence import Cursor
+from fedspectra.protocol.evidence import APPEND_SOURCE, STREAM_SOURCE, Cursor, FeedStatus
 from fedspectra.protocol.incident import Incident
 
 STATE_FORMAT_VERSION = 4
@@ -37,6 +37,12 @@ class BankState(msgspec.Struct, kw_only=True, omit_defaults=True, forbid_unknown
     window: WindowRecord = WindowRecord()
     accounts: AccountRecord = AccountRecord()
     incidents: tuple[Incident, ...] = ()
+    faulty_slot_counts: dict[str, float] = {}
+    """With dates only, by `opened_version`: the slots from an incident's onset to its last faulty
+    one. Its times are midnights, and do not give its duration."""
+    last_feed: FeedStatus | None = None
+    feed_version: int = 0
+    """The last `feed` of an entry with incidents, and its version."""
     update_norm: float = 0.0
 
     def copy(self) -> Self:
@@ -48,7 +54,7 @@ class BankState(msgspec.Struct, kw_only=True, omit_defaults=True, forbid_unknown
         return bank
 
     def revoke(self, version: int) -> "BankState":
-        """Return the record without accumulators, cursors and norm, as of `version`.
+        """Return the record without accumulators, norm and reconciliation cursors, as of `version`.
 
         A stream's accepted changes and faulty periods are recorded only in its incidents.
         """
@@ -56,12 +62,17 @@ class BankState(msgspec.Struct, kw_only=True, omit_defaults=True, forbid_unknown
         if get_open_incident(incidents):
             *earlier, closed = update_incidents(incidents, [], version, self.data_time)
             incidents = (*earlier, msgspec.structs.replace(closed, is_revoked=True))
+        row_sources = (APPEND_SOURCE, STREAM_SOURCE)
         return BankState(
+            cursors={key: each for key, each in self.cursors.items() if key in row_sources},
             data_time=self.data_time,
             clock=self.clock,
             window=self.window,
             accounts=self.accounts,
             incidents=incidents,
+            faulty_slot_counts=self.faulty_slot_counts,
+            last_feed=self.last_feed,
+            feed_version=self.feed_version,
         )
 
 

@@ -103,7 +103,9 @@ def test_trust_follows_the_restored_share_of_silent_slices(tmp_path, key):
     (bank.parts / "moved.parquet").rename(bank.parts / "part-10.parquet")
     # Every second part ends all runs of silence.
     replace_parts(bank, FAULTY_STEPS[::2])
-    assert all(each.remaining_share > 0.4 for each in bank.run_steps(2)[-1].feed.corrections)
+    entry = bank.run_steps(2)[-1]
+    (correction,) = entry.feed.corrections
+    assert 0.4 < correction.remaining_share <= 0.6
     replace_parts(bank, FAULTY_STEPS)
     (correction,) = bank.run_steps(2)[-1].feed.corrections
     assert correction.remaining_share < 0.4

@@ -79,8 +79,24 @@ def assess_days(state: PairState, report: Report) -> DailyFault | None:
         return fault
     if unexplained := _find_unexplained_fault(state, bank, daily, fault):
         return unexplained
+    if not state.fault_signs[bank, fault.sign_index]:
+        return None
+    if (remaining := _find_remaining_fault(state, bank, daily, fault)).level < CLOSING_LEVEL:
+        return remaining
     # A level of 1 neither opens nor ends an alarm, and updates the rate of an open one.
-    return fault._replace(level=1.0) if state.fault_signs[bank, fault.sign_index] else None
+    return fault._replace(level=1.0)
+
+
+def _find_remaining_fault(
+    state: PairState, bank: int, daily: DailySums, fault: DailyFault
+) -> DailyFault:
+    """Return the result of `daily` without its worst days, if the latest has a third of their effect
+    at most, and else `fault`. A short fault's mean over many days is too small to be ruled out."""
+    effects = daily.differences @ np.sign(fault.effects) / (daily.sizes.sum(axis=1) + 1)
+    if effects[0] >= effects.max() / 3 or effects.max() <= 0:
+        return fault
+    remaining = DailySums._make(each[effects < effects.max() / 2] for each in daily)
+    return find_fault(state, bank, remaining) if remaining.sizes.sum() >= MIN_ROW_COUNT else fault
 
 
 def _find_unexplained_fault(

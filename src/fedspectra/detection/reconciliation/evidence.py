@@ -81,9 +81,12 @@ def create_daily_interval(state: PairState, report: Report) -> Interval | None:
     }
     # A healthy interval gives the end of a fault, and only its latest day is known to follow that.
     start_day = fault.first_day if fault.level > CLOSING_LEVEL else fault.last_day
+    # A stream's corrected days can arrive after its snapshot was scored with the earlier ones.
+    is_stream = report.slots is None and report.late_share is not None
+    suffix = ":healthy" if is_stream and fault.level <= CLOSING_LEVEL else ""
     # Without an end time, a corrected export of the same days counts too.
     return Interval(
-        token=f"{report.snapshot}:{fault.last_day}",
+        token=f"{report.snapshot}:{fault.last_day}{suffix}",
         snapshot=report.snapshot,
         start_time=start_day * DAY_SECONDS,
         scores={

@@ -17,12 +17,17 @@ class FaultSigns(NamedTuple):
     has_extra_rows: bool = True
 
 
-def find_fault_signs(incidents: Iterable[Incident]) -> FaultSigns:
-    """Return the signs that the kinds and the evidence of `incidents` explain."""
+def find_fault_signs(incidents: Iterable[Incident], has_slots: bool = True) -> FaultSigns:
+    """Return the signs that the kinds and the evidence of `incidents` explain.
+
+    Unless the bank `has_slots`, `stale` explains none: only its days show a missing backlog.
+    """
     kinds: set[str] = set()
     for incident in incidents:
         kinds.add(incident.kind)
         kinds.update(STATISTICS[name].kind for name in incident.evidence if name in STATISTICS)
         if "misrouted_rows" in incident.evidence:
             kinds.add("drop")
+    if not has_slots:
+        kinds.discard("stale")
     return FaultSigns(bool(kinds & _MISSING_KINDS), bool(kinds & _EXTRA_KINDS))

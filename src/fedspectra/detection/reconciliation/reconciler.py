@@ -85,7 +85,8 @@ def create_round_input(
         accepted_baselines=tuple(accepted),
         recovered_banks=tuple(key for key in histories if not flags[key]),
         fault_signs={
-            key: find_fault_signs(each) for key, each in (histories | current | accepted).items()
+            key: find_fault_signs(each, key not in totals or totals[key].totals.slots is not None)
+            for key, each in (histories | current | accepted).items()
         },
     )
 

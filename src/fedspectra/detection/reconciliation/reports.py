@@ -80,7 +80,10 @@ def needs_days(state: PairState, report: Report | None, totals: ControlTotals) -
     # A bank that was ahead of the others has sent days that were not yet in range.
     is_missing = bool((state.days.has_periods(last_day) & ~is_stored).any())
     has_new_day = totals.complete_days != int(state.reported_days[report.bank])
-    return is_missing or has_new_day or has_outdated_day(state, report.bank)
+    # A stream without slots can show only by its days that it has corrected their rows.
+    lacks_slots = report.slots is None and report.late_share is not None
+    is_correctable = lacks_slots and bool(state.has_daily_fault[report.bank])
+    return is_missing or has_new_day or is_correctable or has_outdated_day(state, report.bank)
 
 
 def has_outdated_day(state: PairState, bank: int) -> bool:

@@ -8,6 +8,7 @@ import msgspec
 import numpy as np
 
 from fedspectra.arrays import BoolArray, Float64Array
+from fedspectra.detection.clocks import MIN_SHIFT
 from fedspectra.protocol.evidence import SLOT_SECONDS, SLOTS_PER_DAY
 from fedspectra.signature.stream.report import round_time
 from fedspectra.signature.stream.schedule import ExportSchedule
@@ -90,7 +91,7 @@ class Arrivals(msgspec.Struct, kw_only=True):
             history_start: Rows before this time extend the history backwards.
         """
         recent = times[times > self.end - LATE_SECONDS]
-        ends = []
+        ends, is_confirmed = [], False
         period = SLOT_SECONDS * (min(schedule.slot_counts, default=1) + 1)
         is_return = self._is_return(times[times <= self.end - LATE_SECONDS], period)
         if len(recent) and not is_return:
@@ -101,9 +102,17 @@ class Arrivals(msgspec.Struct, kw_only=True):
                 return find_dense_end(later, _MIN_DENSITY * usual_counts) or start
 
             median, start = recent[len(recent) // 2], self.unconfirmed_end
-            if start is not None and self.end < start < median <= (end := find_end(start)):
+            is_confirmed = start is not None and self.end < start < median
+            # A few rows after an unusual gap are future-dated, unless the next ones follow them.
+            needs_confirmation = (
+                not is_confirmed
+                and len(times) < _MIN_CLOCK_ROW_COUNT
+                and recent[0] - self.end >= MIN_SHIFT
+                and 0 < SLOT_SECONDS * max(schedule.slot_counts, default=0) <= LATE_SECONDS
+            )
+            if start is not None and is_confirmed and median <= (end := find_end(start)):
                 ends = [start, end]
-            elif (end := find_end(self.end)) > self.end:
+            elif not needs_confirmation and (end := find_end(self.end)) > self.end:
                 ends = [end]
             future = recent[recent > max([self.end, *ends])]
             is_candidate = len(future) == len(recent)
@@ -119,7 +128,8 @@ class Arrivals(msgspec.Struct, kw_only=True):
             schedule.record_delivery(self.end, ends[-1])
             self.last_start, self.last_row_count = self.end, len(times)
         if ends:
-            self._record_jump(times[times <= ends[-1]], unscored_times, ends[-1], schedule)
+            delivered = times[times <= ends[-1]]
+            self._record_jump(delivered, unscored_times, ends[-1], schedule, is_confirmed)
             for end in ends:
                 self._advance_end(end, row_count, unscored_times)
         elif times[0] <= self.end:
@@ -188,8 +198,12 @@ class Arrivals(msgspec.Struct, kw_only=True):
         unscored_times: Float64Array,
         end: float,
         schedule: ExportSchedule,
+        is_confirmed: bool,
     ) -> None:
-        """Record the discontinuity, if any, of a delivery of `times` that advances to `end`."""
+        """Record the discontinuity, if any, of a delivery of `times` that advances to `end`.
+
+        It `is_confirmed` if it continues a future-dated delivery. Few rows then suffice.
+        """
         if self._continues_late_deliveries(times):
             if end - self.end < SLOT_SECONDS:
                 self.late_count, self.late_end, self.latest_time = _MIN_SHIFTED_COUNT, end, end
@@ -202,7 +216,7 @@ class Arrivals(msgspec.Struct, kw_only=True):
             self.backfill_end, self.backfill_until = self.late_end, end + HOUR_SECONDS
         self.late_count, self.latest_time = 0, end
         passed = np.sort(unscored_times[(unscored_times > self.end) & (unscored_times <= end)])
-        if len(passed) < _MIN_CLOCK_ROW_COUNT > len(times):
+        if len(passed) < _MIN_CLOCK_ROW_COUNT > len(times) and not is_confirmed:
             return
         gaps = np.diff(passed, prepend=self.end)
         if self._is_jump(gap := float(gaps.max())):

@@ -35,6 +35,7 @@ _SHIFT_MARGIN = 6 * SLOT_SECONDS
 _MIN_USUAL_LEVEL = 0.9
 """A period with this share of the calendar's rows counts as complete."""
 _MAX_DEVIATION = 6.0
+_RUN_SLOT_COUNT = 4
 _HEALTHY_DEVIATION = 0.3
 """Healthy slots have a mean deviation below this."""
 _MIN_FAULTY_DEVIATION = 1.5
@@ -50,7 +51,7 @@ def list_correctable_incidents(
         each
         for each in incidents
         if each.started_at is not None
-        and (each.ended_at or window_start) > window_start
+        and (each.ended_at or 0) >= window_start
         and not each.is_accepted
         and (_is_measurable(each) or _is_silence(each))
     ]
@@ -85,11 +86,15 @@ def measure_corrections(
         state, summaries = MonitorState.fit(plan, history, graph.account_count, reopened)
         deviations = state.baseline.standardize(summaries, state.stratum_means).values
         is_affected = (summaries["end"] > start) & (summaries["start"] < end)
+        if plan.is_date_only:
+            is_affected = (summaries["end"] >= start) & (summaries["start"] <= end)
         names = [
             *chain(*_MEASURED_NAMES.values()),
             *(SLICE_GROUPS if _is_silence(incident) else ()),
         ]
-        share = _estimate_remaining_share(incident, deviations[is_affected], names)
+        share = _estimate_remaining_share(
+            incident, deviations[is_affected], names, plan.is_date_only
+        )
         if _is_silence(incident):
             is_healthy = find_healthy_slots(summaries["start"], summaries["end"], incidents)
             # A slice is expected only after its first row, and with the rate of healthy slots.
@@ -138,19 +143,22 @@ def _estimate_missing_share(
 
 
 def _estimate_remaining_share(
-    incident: Incident, deviations: Float64Array, names: Iterable[str]
+    incident: Incident, deviations: Float64Array, names: Iterable[str], is_date_only: bool
 ) -> float:
     """Return the mean of `deviations` [slot, statistic] over its value during `incident`.
 
     The one of `names` with the largest share counts, of whatever kind, since an incident can have
-    several faults. A slot without a score counts as still faulty.
+    several faults. A slot without a score counts as still faulty. If `is_date_only`, the slots
+    are whole dates with healthy hours, so the `_RUN_SLOT_COUNT` worst consecutive ones count.
     """
     shares = []
     for name in names if len(deviations) else ():
         earlier = min(incident.evidence.get(name, 0.0), _MAX_DEVIATION)
         if earlier >= _MIN_FAULTY_DEVIATION:
             values = deviations[:, STATISTIC_INDICES[name]].clip(-_MAX_DEVIATION, _MAX_DEVIATION)
-            mean = np.nan_to_num(values, nan=earlier).mean()
+            size = min(_RUN_SLOT_COUNT, len(values)) if is_date_only else len(values)
+            sums = np.convolve(np.nan_to_num(values, nan=earlier), np.ones(size), "valid")
+            mean = sums.max() / size
             shares.append(max(mean - _HEALTHY_DEVIATION, 0.0) / (earlier - _HEALTHY_DEVIATION))
     return float(max(shares, default=not len(deviations)))
 

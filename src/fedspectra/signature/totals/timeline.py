@@ -9,8 +9,9 @@ from numpy.typing import NDArray
 from fedspectra.graph.transfers import TimeKind, TransferPart
 from fedspectra.graph.version import Graph
 from fedspectra.kernels.threads import run_in_parallel
-from fedspectra.protocol.evidence import SLOT_SECONDS
+from fedspectra.protocol.evidence import SLOT_SECONDS, SLOTS_PER_DAY
 from fedspectra.protocol.totals import DAY_SECONDS, HOUR_SECONDS
+from fedspectra.signature.stream.slots import LATE_SECONDS
 
 BLOCK_ROW_COUNT = 1 << 20
 SAMPLE_SIZE = 128
@@ -23,7 +24,9 @@ MIN_ELAPSED_SHARE = 0.4
 MAX_ROUNDED_SHARE = 0.9
 """If more timestamps are multiples of a slot, their resolution is too coarse for slots."""
 MAX_VALUE_DATE_SHARE = 0.1
-"""A part's last date with less than this share of the previous one's rows lies in the future."""
+MAX_TOTAL_VALUE_DATE_SHARE = 0.5
+"""A part's last dates lie in the future if each, and their sum, has less than these shares of the
+rows of the date before them."""
 MAX_TIME = 3 * 10**9
 """A timestamp after 2065 is a placeholder."""
 
@@ -85,6 +88,10 @@ def build_timeline(graph: Graph, previous: Timeline | None = None) -> Timeline |
         return None
     is_rounded = np.mean(np.concatenate(samples) % SLOT_SECONDS == 0) > MAX_ROUNDED_SHARE
     end_slot, late_share, elapsed_share = _find_reported_slots(samples, graph.new_row_start > 0)
+    is_dated_stream = graph.time_kind == "date" and late_share is not None
+    if is_dated_stream and _has_open_previous_date(parts, quantiles):
+        latest_slot = int(max(sample[-1] for sample in samples)) // SLOT_SECONDS
+        end_slot = min(end_slot, latest_slot - SLOTS_PER_DAY)
     return Timeline(
         parts=graph.transfer_parts,
         block_maxima=maxima,
@@ -152,10 +159,27 @@ def _sample_times(graph: Graph, part: TransferPart) -> NDArray[np.float64]:
 
 
 def _remove_value_dates(times: NDArray[np.float64]) -> NDArray[np.float64]:
-    """Return the sorted dates `times` without the last one, if it has too few rows to be today."""
+    """Return the sorted dates `times` without the last ones that have too few rows to be today."""
     _, counts = np.unique(times, return_counts=True)
-    is_value_date = len(counts) > 1 and counts[-1] < MAX_VALUE_DATE_SHARE * counts[-2]
-    return times[: -counts[-1]] if is_value_date else times
+    later_maxima = np.append(np.maximum.accumulate(counts[:0:-1])[::-1], 0)
+    later_totals = len(times) - np.cumsum(counts)
+    is_today = later_maxima < MAX_VALUE_DATE_SHARE * counts
+    is_today &= later_totals < MAX_TOTAL_VALUE_DATE_SHARE * counts
+    return times[: len(times) - later_totals[is_today.argmax()]]
+
+
+def _has_open_previous_date(
+    parts: Sequence[TransferPart], quantiles: dict[str, NDArray[np.float64]]
+) -> bool:
+    """Return whether the latest date of a stream's `parts` has under `LATE_SECONDS` of rows, so
+    that rows of the date before it are not yet too late."""
+    recent = [part for part in parts[-RECENT_PART_COUNT:] if len(quantiles[part.digest])]
+    dates = np.concatenate([*quantiles.values()])
+    shares = [np.mean(quantiles[part.digest] == dates.max()) for part in recent]
+    row_count = np.dot(shares, [part.stop - part.start for part in recent])
+    window_row_count = sum(part.stop - part.start for part in parts)
+    is_few = row_count * np.ptp(dates) < LATE_SECONDS * window_row_count
+    return bool(is_few and min(shares, default=1) < 1 and np.ptp(dates))
 
 
 def _find_reported_slots(

@@ -36,6 +36,7 @@ class Accumulator:
     first_snapshot: int
     started_at: int | None
     total: float = 0
+    slot_count: float = 0
     rate_sum: float = 0
     rate_weight: float = 0
     rate: float = 0
@@ -53,6 +54,7 @@ class Incident:
     ended_at: int | None = None
     is_accepted: bool = False
     is_revoked: bool = False
+    opened_version: int | None = None
 
 
 def clip_value(value: float, low: float, high: float) -> float:
@@ -105,6 +107,7 @@ class EvidenceRecord:
             )
             self.accumulators[name] = accumulator
             _add_score(accumulator, statistic, current.factor, interval, (z, error, rate))
+            accumulator.slot_count += interval.get("weight", 1)
             if accumulator.total <= 0:
                 del self.accumulators[name]
         if source == "reconciliation":

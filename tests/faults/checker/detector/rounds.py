@@ -29,6 +29,9 @@ class Bank(EvidenceRecord):
     window: Window = field(default_factory=Window)
     accounts: Accounts = field(default_factory=Accounts)
     clock: Clock | None = None
+    last_feed: dict | None = None
+    feed_version: int = 0
+    faulty_slot_counts: dict[int, float] = field(default_factory=dict)
     scored_version: int = 0
     accepted_version: int = 0
 
@@ -50,7 +53,11 @@ class Detector:
                     bank.update_incident([], bank.data_time)
                     bank.incidents[-1].is_revoked = True
                 self._revoked_banks[client] = Bank(
+                    cursors={k: v for k, v in bank.cursors.items() if k in ROW_SOURCES},
                     data_time=bank.data_time,
+                    faulty_slot_counts=bank.faulty_slot_counts,
+                    last_feed=bank.last_feed,
+                    feed_version=bank.feed_version,
                     clock=bank.clock,
                     accepted_version=bank.accepted_version,
                     incidents=bank.incidents,
@@ -79,6 +86,10 @@ class Detector:
             self._add_evidence(bank, entry, version, current, findings)
             findings = bank.list_findings(current) + findings
             bank.update_incident(findings, bank.data_time)
+            for incident in bank.incidents:
+                incident.opened_version = incident.opened_version or version
+            if entry.get("feed") and bank.incidents:
+                bank.last_feed, bank.feed_version = entry["feed"], version
             unrepaired = _compute_unrepaired_share(bank, entry, reference, current.factor)
             trust = _compute_trust(bank, entry, findings, unrepaired, settings)
             suspicion = 4 * max(each.level for each in findings)
@@ -108,6 +119,9 @@ class Detector:
                     if source == "stream" or "stream" not in bank.cursors:
                         bank.data_time = interval.get("end_time") or bank.data_time
                     bank.add_interval(source, interval, current, findings)
+                    feed = entry.get("feed")
+                    if source == "stream" and feed and feed.get("latest_time") is None:
+                        _record_faulty_slots(bank, version)
                     can_substitute = source in ROW_SOURCES or (
                         source == "daily_reconciliation" and bank.window.delivery == "exports"
                     )
@@ -119,6 +133,13 @@ class Detector:
             interval = {"snapshot": entry["snapshot"], **times}
             if interval := bank.clock.observe_feed(feed, has_delivered, self._time, interval):
                 bank.add_interval("clock", interval, current, findings)
+
+
+def _record_faulty_slots(bank: Bank, version: int) -> None:
+    for name, each in bank.accumulators.items():
+        if STATISTICS[name].source == "stream" and each.is_alarmed and not each.recovery:
+            key = bank.incidents[-1].opened_version or version
+            bank.faulty_slot_counts[key] = max(bank.faulty_slot_counts.get(key, 0), each.slot_count)
 
 
 def _create_stand_in(entry: dict, manifest: dict) -> Bank:
@@ -160,6 +181,7 @@ def _transfer_alarms(bank: Bank, entry: dict) -> None:
 
 def _accept_bank(bank: Bank, reference: Reference, version: int) -> None:
     bank.accumulators, bank.clock = {}, None
+    has_signature_alarm = bank.window.kind or bank.accounts.alarms
     bank.window.accept_latest(reference.shift)
     bank.accounts.accept_alarms()
 
@@ -169,7 +191,8 @@ def _accept_bank(bank: Bank, reference: Reference, version: int) -> None:
 
     if not bank.incidents or (last := bank.incidents[-1]).is_accepted:
         return
-    if bank.is_flagged or is_continued(last, bank.data_time):
+    has_lasting_alarm = has_signature_alarm and last.is_revoked and last.started_at is None
+    if bank.is_flagged or has_lasting_alarm or is_continued(last, bank.data_time):
         last.is_accepted, bank.is_flagged, bank.accepted_version = True, False, version
         for later, earlier in itertools.pairwise(reversed(bank.incidents)):
             if earlier.kind != last.kind or not is_continued(earlier, later.started_at):
@@ -224,12 +247,21 @@ def _compute_unrepaired_share(bank: Bank, entry: dict, reference: Reference, fac
 
 def _compute_trust(bank: Bank, entry: dict, findings: list, unrepaired, settings: dict) -> float:
     faulty_share = 0
-    start = entry["feed"]["window_start"] if entry.get("feed") else None
+    feed = entry.get("feed") or (
+        bank.window.previous_arrival <= bank.feed_version and bank.last_feed
+    )
+    start = feed["window_start"] if feed else None
     if None not in (start, bank.data_time) and bank.data_time > start:
         for each in bank.incidents:
             if each.ended_at is not None and not each.is_accepted and each.kind != "stale":
                 seconds = max(each.ended_at - max(each.started_at or each.ended_at, start), 0)
-                shares = {(a, b): share for a, b, share in entry["feed"].get("corrections", ())}
+                is_dated = each.started_at and (each.ended_at - each.started_at) % 86_400 == 0
+                if is_dated and each.opened_version in bank.faulty_slot_counts:
+                    span, window = each.ended_at + 86_400 - each.started_at, bank.data_time - start
+                    faulty = max(300 * bank.faulty_slot_counts[each.opened_version], span - 172_800)
+                    seconds = max(each.ended_at + 86_400 - max(each.started_at, start), 0)
+                    seconds *= min(faulty / span, 1) * window / (window + 86_400)
+                shares = {(a, b): share for a, b, share in feed.get("corrections", ())}
                 seconds *= shares.get((each.started_at, each.ended_at), 1)
                 faulty_share += each.rate * seconds / (bank.data_time - start)
     trust = max(0 if bank.is_flagged else 1 - 10 * faulty_share, settings["flagged_trust"])

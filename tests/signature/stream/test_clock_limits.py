@@ -1,0 +1,104 @@
+"""Clock shifts at small banks, and beside exports of other periods."""
+
+import polars as pl
+import pytest
+
+from tests.signature.stream.running_bank import TIME, RunningBank
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_forward_shift_at_a_small_bank_is_a_time_shift(tmp_path, seed):
+    bank = RunningBank(tmp_path, seed, history_days=2, rows_per_slot=1.3)
+    bank.run_steps(8)
+    bank.run_steps(24, "shift_ahead")
+    assert bank.describe_incidents()[-1:] == [("time_shift", True)]
+    assert not bank.run_steps(48)[-1].flagged
+
+
+def mark_open_bug(reason):
+    return pytest.mark.xfail(reason=reason, raises=AssertionError, strict=True)
+
+
+def run_among_hourly_exports(directory, shift, onset_hour, hour_count, restart_step=None):
+    """Return a bank with 15-minute parts whose timestamps are off by `shift` from `onset_hour`.
+
+    It loses its stream state before the part of `restart_step`.
+    """
+    bank = RunningBank(directory, history_days=2, step_count=12 * hour_count)
+    for step in range(3, 12 * hour_count + 1, 3):
+        if step == restart_step:
+            bank.restart("stream")
+        rows = pl.concat(bank.get_rows(step - age) for age in (2, 1, 0))
+        bank.append_part(f"part-{step}", rows.with_columns(TIME + shift * (step > 12 * onset_hour)))
+        bank.run_round()
+        if step % 12 == 0:
+            bank.step = step
+            bank.run_round()
+    return bank
+
+
+@mark_open_bug("Forward shift among slower exports: the offset follows it in steps")
+def test_forward_shift_of_short_exports_among_hourly_ones_is_a_time_shift(tmp_path):
+    bank = run_among_hourly_exports(tmp_path, 3600, onset_hour=5, hour_count=9)
+    assert ("time_shift", True) in bank.describe_incidents()
+
+
+@mark_open_bug("Shift in a new consortium: the offset is not yet known to be the usual one")
+def test_shift_in_the_first_hours_of_an_hourly_consortium_is_a_time_shift(tmp_path):
+    bank = run_among_hourly_exports(tmp_path, -7200, onset_hour=1, hour_count=7)
+    assert ("time_shift", True) in bank.describe_incidents()
+
+
+def run_export(bank, step_count, shift=0):
+    rows = pl.concat(bank.get_rows(bank.step + 1 + index) for index in range(step_count))
+    bank.step += step_count
+    bank.run_round()
+    bank.append_part(f"part-{bank.step}", rows.with_columns(TIME + shift))
+    bank.run_round()
+    return bank.entry
+
+
+def list_trigger_cases(reason):
+    return [False, pytest.param(True, marks=mark_open_bug(reason))]
+
+
+@pytest.mark.parametrize(
+    "has_backfill", list_trigger_cases("Shift of one period: ends on a backfill")
+)
+def test_shift_of_one_export_period_outlasts_a_backfill(tmp_path, has_backfill):
+    bank = RunningBank(tmp_path, history_days=2, rows_per_slot=60, step_count=12 * 14)
+    for hour in range(11):
+        run_export(bank, 12, 3600 * (hour >= 6))
+    if has_backfill:
+        rows = pl.concat(bank.get_rows(step) for step in range(1, 13))
+        bank.append_part("old", rows.with_columns(TIME - 7 * 86_400))
+        bank.run_round()
+    assert all([run_export(bank, 12, 3600).flagged for _ in range(3)])
+
+
+@pytest.mark.parametrize("is_lost", list_trigger_cases("Shift of one period: ends on lost state"))
+def test_shift_of_one_export_period_outlasts_a_lost_stream_state(tmp_path, is_lost):
+    restart_step = 12 * 7 + 6 if is_lost else None
+    bank = run_among_hourly_exports(tmp_path, -3600, 4, hour_count=9, restart_step=restart_step)
+    assert bank.describe_incidents() == [("time_shift", True)]
+
+
+@pytest.mark.parametrize(
+    "backlog_count",
+    [1, pytest.param(2, marks=mark_open_bug("Forward jump that spans the last export periods"))],
+)
+def test_forward_shift_after_backlogs_of_its_size_is_a_time_shift(tmp_path, backlog_count):
+    bank = RunningBank(tmp_path, history_days=2, rows_per_slot=60)
+    bank.run_steps(8)
+    for _ in range(backlog_count):
+        run_export(bank, 13)
+    bank.run_steps(12, lambda rows: rows.with_columns(TIME + 3600))
+    assert ("time_shift", True) in bank.describe_incidents()
+
+
+@mark_open_bug("Shift back by exactly one period: its first export equals a second file")
+def test_shift_back_by_an_hour_at_hourly_exports_is_a_time_shift(tmp_path):
+    bank = RunningBank(tmp_path, history_days=2, rows_per_slot=60, step_count=12 * 12)
+    for hour in range(12):
+        run_export(bank, 12, -3600 * (hour >= 6))
+    assert ("time_shift", True) in bank.describe_incidents()

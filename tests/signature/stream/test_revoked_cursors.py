@@ -1,0 +1,24 @@
+"""The slots that counted before a revocation do not count again after the readmission."""
+
+import pytest
+
+from tests.signature.stream.running_bank import RunningBank
+
+
+@pytest.mark.parametrize("healthy_step_count", [0, 2, 14])
+def test_readmission_after_a_fix_opens_no_incident(tmp_path, healthy_step_count):
+    bank = RunningBank(tmp_path, history_days=2)
+    bank.run_steps(4)
+    assert bank.run_steps(6, "duplicate")[-1].flagged
+    bank.run_steps(healthy_step_count)
+    bank.run_round(revoked_clients=["0"])
+    bank.run_steps(4)
+    assert bank.describe_incidents() == [("duplicate", False)]
+
+
+def test_fault_that_outlasts_a_revocation_is_flagged_with_its_next_parts(tmp_path):
+    bank = RunningBank(tmp_path, history_days=2)
+    bank.run_steps(4)
+    bank.run_steps(6, "duplicate")
+    bank.run_round(revoked_clients=["0"])
+    assert bank.run_steps(2, "duplicate")[-1].flagged
