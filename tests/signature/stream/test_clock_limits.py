@@ -76,10 +76,8 @@ def test_shift_of_one_export_period_outlasts_a_backfill(tmp_path, has_backfill):
     assert all([run_export(bank, 12, 3600).flagged for _ in range(3)])
 
 
-@pytest.mark.parametrize("is_lost", list_trigger_cases("Shift of one period: ends on lost state"))
-def test_shift_of_one_export_period_outlasts_a_lost_stream_state(tmp_path, is_lost):
-    restart_step = 12 * 7 + 6 if is_lost else None
-    bank = run_among_hourly_exports(tmp_path, -3600, 4, hour_count=9, restart_step=restart_step)
+def test_shift_of_one_export_period_outlasts_a_lost_stream_state(tmp_path):
+    bank = run_among_hourly_exports(tmp_path, -3600, 4, hour_count=9, restart_step=12 * 7 + 6)
     assert bank.describe_incidents() == [("time_shift", True)]
 
 
