@@ -84,12 +84,17 @@ def fit_limits(state: PairState) -> None:
     state.daily_limit[...] = np.clip(limit, MIN_LIMIT, MAX_LIMIT)
 
 
+def compute_variances(state: PairState, daily: DailySums) -> Float32Array:
+    """Return the variance of a healthy bank's effect on each [day, direction] of `daily`."""
+    errors = state.daily_errors[daily.days % DAY_RING_LENGTH]
+    return np.asarray(errors**2 + (state.daily_dispersion + 0.01) / (daily.sizes + 1) + 0.002**2)
+
+
 def find_fault(state: PairState, bank: int, daily: DailySums) -> DailyFault:
     """Return the strongest of: a lasting difference, and a change of all or the latest days."""
     day_count, indices = len(daily.days), daily.days % DAY_RING_LENGTH
     by_day = daily.differences / (daily.sizes + 1) - state.common_daily_effects[indices]
-    dispersion = state.daily_dispersion + 0.01
-    variances = state.daily_errors[indices] ** 2 + dispersion / (daily.sizes + 1) + 0.002**2
+    variances = compute_variances(state, daily)
     accepted = state.accepted_effects[bank]
 
     def remove_accepted(effects: Float32Array) -> Float32Array:

@@ -12,6 +12,7 @@ from fedspectra.detection.reconciliation.daily_faults import (
     MIN_ROW_COUNT,
     DailyFault,
     DailySums,
+    compute_variances,
     find_fault,
     fit_limits,
 )
@@ -90,10 +91,12 @@ def assess_days(state: PairState, report: Report) -> DailyFault | None:
 def _find_remaining_fault(
     state: PairState, bank: int, daily: DailySums, fault: DailyFault
 ) -> DailyFault:
-    """Return the result of `daily` without its worst days, if the latest has a third of their effect
-    at most, and else `fault`. A short fault's mean over many days is too small to be ruled out."""
-    effects = daily.differences @ np.sign(fault.effects) / (daily.sizes.sum(axis=1) + 1)
-    if effects[0] >= effects.max() / 3 or effects.max() <= 0:
+    """Return the result of `daily` without its worst days if the latest day rules out half of their
+    effect, and else `fault`. A short fault's mean over many days is too small to be ruled out."""
+    sizes = daily.sizes @ np.abs(np.sign(fault.effects)) + 1
+    effects = daily.differences @ np.sign(fault.effects) / sizes
+    error = np.sqrt(compute_variances(state, daily)[0].max())
+    if max(effects[0], 0) + 3 * error >= effects.max() / 2:
         return fault
     remaining = DailySums._make(each[effects < effects.max() / 2] for each in daily)
     return find_fault(state, bank, remaining) if remaining.sizes.sum() >= MIN_ROW_COUNT else fault
