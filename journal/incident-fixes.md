@@ -19,6 +19,9 @@ The windows and scenarios of `benchmarks.reconciliation`, at messiness 0, 0.5 an
 `benchmarks.stream_detection --reconcile` was not run again, and the delay of reconciliation was not measured. By design, a date-only
 bank that is ahead of the others is scored two rounds later.
 
+A later run, after the fixes for banks with dates only, gave the same counts but for 1 of 120 after a change in business. The
+window benchmark (seed 7480) and both stream benchmarks were also run again, and their documented figures did not move.
+
 ## Windows
 
 `python -m benchmarks.detection held_out --banks 80 --seed 7480`, and `--quick --seed 7410`, with two rounds per snapshot:

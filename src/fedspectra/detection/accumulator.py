@@ -75,6 +75,22 @@ def add_score(
     )
 
 
+def restart_accumulator(
+    accumulator: Accumulator, total: float, started_at: int | None
+) -> Accumulator:
+    """Return an unalarmed accumulator with `total`, and one mean slot of `accumulator`."""
+    return Accumulator(
+        first_snapshot=accumulator.first_snapshot,
+        started_at=started_at,
+        total=total,
+        slot_count=1.0,
+        deviation_sum=accumulator.deviation_sum / accumulator.slot_count,
+        rate_sum=accumulator.rate,
+        rate_weight=1.0,
+        rate=accumulator.rate,
+    )
+
+
 def _compute_recovery_gain(accumulator: Accumulator, score: Score) -> float:
     """Return half the log likelihood ratio of no fault to the alarmed one, within [-3, 1].
 

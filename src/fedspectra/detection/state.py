@@ -7,9 +7,10 @@ from typing import Self
 import msgspec
 
 from fedspectra.detection.accounts import AccountRecord
-from fedspectra.detection.accumulator import Accumulator
+from fedspectra.detection.accumulator import Accumulator, restart_accumulator
 from fedspectra.detection.clocks import FeedClock
 from fedspectra.detection.incidents import get_open_incident, update_incidents
+from fedspectra.detection.statistics import STATISTICS
 from fedspectra.detection.window.record import WindowRecord
 from fedspectra.protocol.base import ClientId
 from fedspectra.protocol.evidence import APPEND_SOURCE, STREAM_SOURCE, Cursor, FeedStatus
@@ -54,9 +55,10 @@ class BankState(msgspec.Struct, kw_only=True, omit_defaults=True, forbid_unknown
         return bank
 
     def revoke(self, version: int) -> "BankState":
-        """Return the record without accumulators, norm and reconciliation cursors, as of `version`.
+        """Return the record without alarms, norm and reconciliation cursors, as of `version`.
 
-        A stream's accepted changes and faulty periods are recorded only in its incidents.
+        A stream's accepted changes and faulty periods are recorded only in its incidents. An alarm
+        of its rows that is not recovering keeps half of its threshold, so that it returns sooner.
         """
         incidents = self.incidents
         if get_open_incident(incidents):
@@ -66,6 +68,13 @@ class BankState(msgspec.Struct, kw_only=True, omit_defaults=True, forbid_unknown
         return BankState(
             cursors={key: each for key, each in self.cursors.items() if key in row_sources},
             data_time=self.data_time,
+            accumulators={
+                name: restart_accumulator(each, STATISTICS[name].threshold / 2, self.data_time)
+                for name, each in self.accumulators.items()
+                if each.is_alarmed
+                and not (each.recovery or STATISTICS[name].is_verdict)
+                and STATISTICS[name].source == STREAM_SOURCE
+            },
             clock=self.clock,
             window=self.window,
             accounts=self.accounts,

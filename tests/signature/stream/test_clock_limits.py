@@ -73,7 +73,7 @@ def test_shift_of_one_export_period_outlasts_a_backfill(tmp_path, has_backfill):
         rows = pl.concat(bank.get_rows(step) for step in range(1, 13))
         bank.append_part("old", rows.with_columns(TIME - 7 * 86_400))
         bank.run_round()
-    assert all([run_export(bank, 12, 3600).flagged for _ in range(3)])
+    assert all(run_export(bank, 12, 3600).flagged for _ in range(3))
 
 
 def test_shift_of_one_export_period_outlasts_a_lost_stream_state(tmp_path):

@@ -22,3 +22,11 @@ def test_fault_that_outlasts_a_revocation_is_flagged_with_its_next_parts(tmp_pat
     bank.run_steps(6, "duplicate")
     bank.run_round(revoked_clients=["0"])
     assert bank.run_steps(2, "duplicate")[-1].flagged
+
+
+def test_alarm_that_is_not_recovering_returns_with_half_of_its_threshold(tmp_path):
+    bank = RunningBank(tmp_path, history_days=2)
+    bank.run_steps(4)
+    assert bank.run_steps(8, "amount_scale")[-1].flagged
+    bank.run_round(revoked_clients=["0"])
+    assert not bank.entry.flagged and bank.entry.suspicion == 2

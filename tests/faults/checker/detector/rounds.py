@@ -55,6 +55,7 @@ class Detector:
                 self._revoked_banks[client] = Bank(
                     cursors={k: v for k, v in bank.cursors.items() if k in ROW_SOURCES},
                     data_time=bank.data_time,
+                    accumulators=_restart_accumulators(bank),
                     faulty_slot_counts=bank.faulty_slot_counts,
                     last_feed=bank.last_feed,
                     feed_version=bank.feed_version,
@@ -133,6 +134,16 @@ class Detector:
             interval = {"snapshot": entry["snapshot"], **times}
             if interval := bank.clock.observe_feed(feed, has_delivered, self._time, interval):
                 bank.add_interval("clock", interval, current, findings)
+
+
+def _restart_accumulators(bank: Bank) -> dict:
+    changes = {"started_at": bank.data_time, "slot_count": 1, "rate_weight": 1, "is_alarmed": False}
+    return {
+        name: replace(each, total=STATISTICS[name].threshold / 2, rate_sum=each.rate, **changes)
+        for name, each in bank.accumulators.items()
+        if STATISTICS[name].source == "stream" and "verdict" not in STATISTICS[name].marks
+        if each.is_alarmed and not each.recovery
+    }
 
 
 def _record_faulty_slots(bank: Bank, version: int) -> None:
