@@ -1,9 +1,10 @@
 """With dates only, trust follows the faulty rows, although an incident's times are midnights."""
 
+import polars as pl
 import pytest
 
 from tests.signature.stream.feeds import HISTORY_END
-from tests.signature.stream.running_bank import DAY, RunningBank
+from tests.signature.stream.running_bank import DAY, FAULTS, RunningBank
 from tests.signature.stream.test_corrections import FAULTY_STEPS, replace_parts, run_fault
 
 
@@ -33,3 +34,18 @@ def test_short_fault_across_midnight_does_not_count_as_a_day(tmp_path):
 
 def write_part(bank, rows):
     bank.write_part(f"part-{bank.step}", rows)
+
+
+@pytest.mark.xfail(
+    reason="Dated parts of 15 minutes: one can count as a single, surging slot",
+    raises=AssertionError,
+    strict=True,
+)
+def test_fault_in_parts_of_15_minutes_lowers_trust_as_in_parts_of_5(tmp_path):
+    bank = RunningBank(tmp_path, has_dates=True)
+    for step in range(3, 97, 3):
+        rows = pl.concat(bank.get_rows(step - age) for age in (2, 1, 0))
+        bank.step = step
+        bank.append_part(f"part-{step}", FAULTS["amount_scale"](rows) if 6 < step <= 30 else rows)
+        bank.run_round()
+    assert bank.describe_incidents() == [("amount_scale", False)] and bank.entry.trust < 0.85
