@@ -21,6 +21,7 @@ The rest of `restore3/flipped_old_pack_drops_all_later_versions`, found by a mod
 - **Rejected.** Refusing every gap. A lagging survivor would then need `--discard-later-data`, which also ends the protection of the
   other replicas' data.
 - **Cost.** One more read of each version and one more fsync, outside the commit, and one more directory fsync per blob inside it.
+  That raised the median write of 50 KB from 5.1 to 8.1 ms, in 150 alternating writes on a busy disk.
   A data directory of an earlier release with
   such a gap needs `--backup`, a peer's files or `--discard-later-data`.
 - **Tests.** `tests/coordinator/restore/test_deleted_files.py` and `test_write_records.py`. In `test_survivor.py`, the test that imitates a

@@ -9,5 +9,7 @@
   to copy its data directory to a current replica. That restore accounts for the survivor's log, so it takes effect.
 - **Failed attempt.** Allowing it during a removal too. The search of a removal and a restore with 4 replicas found a lasting halt: two
   of the others complete the removal while the third confirms the restore. The model now uses the product's rule.
+- **Search.** With this rule and that for [unknown histories](bug-unidentified-released-history.md), every search of 3 replicas with a restore passed,
+  as did a move or removal with a restore of 4: 35 searches, 5.8M states. The model has no root digests, so it shows only that the latter rule harms no other case.
 - **Cost.** None.
 - **Test.** `tests/operator/test_restore_during_changes.py`.
