@@ -63,6 +63,24 @@ A later run of 120 appends, each with an ingest and an update, did examine it. F
 tracked objects, both in LRU caches: a `_classify_name` entry, and an empty list, probably of `_list_originals`.
 Each of those caches holds at most 131,072 file names.
 
+### The original method
+
+The soak's leak check ran for 6,000 rounds with 60 faults, at load averages of 45 to 177, without a violated promise. Median resident
+MiB of the three replicas together, by quarter:
+
+| Code | 1 | 2 | 3 | 4 | Fourth over second |
+|---|---|---|---|---|---|
+| 0.2 | 309 | 338 | 340 | 360 | 1.06 |
+| 0.3 | 312 | 350 | 356 | 382 | 1.09 |
+
+**So it shows on both,** within the soak's bound of 1.15. The last quarter also had a lower load average and faster rounds. A third run, of 2,400 rounds,
+sampled each replica's allocator. From the second quarter of its time to the fourth, the allocated bytes rose by 2 to 8 MiB, the free heap by 4 MiB,
+and the Python blocks by 3,000 to 3,900. So in real processes it is not only fragmentation. A replica keeps each version's round and header digest, which
+may be those blocks. **Left to try:** attributing the allocated bytes with `tracemalloc`.
+
+**Test.** `tests/faults/test_memory_growth.py`, expected to fail. It measured a rise of 14%. It can afford only 600 rounds, and so
+includes the steeper growth of the first ones.
+
 ## Tests
 
 The first suspected causes have tests, which pass:

@@ -40,16 +40,19 @@ In most runs of every variant, etcd also lost its leader before any transfer: ra
 
 **Test.** `tests/coordinator/load/test_links.py::test_probe_that_the_lag_may_explain_stops_the_growth_of_a_window`
 
-## A smaller first window for the copies alone
+## A smaller first window of one kind
 
-The banks' windows kept their 512 KB, which `test_window.py` needs, and only the copies between replicas started with 128 KB.
-The runs alternated, at load averages of 145 to 176. One of the 16 failed before its result was recorded.
+Only the copies between replicas, or only the banks' downloads, started with 128 KB. Each variant alternated with the unchanged code.
 
-| Variant | Uploads of 50 updates, by run | Longest queue of a run, s |
-|---|---|---|
-| Unchanged | 50, 50, 50, 50, 50, 51, 58 | 0.9 to 1.3 |
-| 128 KB for copies | 50, 50, 50, 50, 50, 50, 53, 63 | 0.7 to 1.9 |
+| Variant | Load average | Uploads of 50 updates, by run | Longest queue of a run, s | Runs that lost a leader before the first upload |
+|---|---|---|---|---|
+| Unchanged | 155 to 172 | 50, 50, 50, 50, 50, 51, 58, **and one run without a commit** | 0.9 to 1.3 | 7 of the other 7 |
+| 128 KB for copies | 145 to 176 | 50, 50, 50, 50, 50, 50, 53, 63 | 0.7 to 1.9 | 8 of 8 |
+| Unchanged | 73 to 84 | 50, 50, 50, 50, 52, 52, 53, 56 | 0.8 to 1.4 | 4 of 8 |
+| 128 KB for downloads | 80 to 84 | 50, 50, 50, 51, 51, 51, 52, 84 | 1.0 to 1.7 | 6 of 8 |
 
-It gained nothing, and was not kept. In all 15 runs etcd lost its leader before the first upload, and in only two, both of the variant,
-afterwards. So no window explains most of these elections: the scenario's one event loop also relays raft. All 15 were within the test's
-limit of 75 uploads. **Given up.** A longer election timeout would slow every failover ([etcd's timing](etcd-timing.md)).
+Neither shortened the queues or prevented the elections, and neither was kept. In the run without a commit, the replicas logged 19 lost leaders, and
+after 90 s none had contact with a majority. The banks were still fetching version 0, and had started 45 uploads. The banks, the replicas and
+raft's relays share one event loop in this scenario, so it does not show what separate machines would do.
+
+**Given up.** Four smaller windows have been tried, and a longer election timeout would slow every failover ([etcd's timing](etcd-timing.md)).
