@@ -14,6 +14,11 @@ the bug was worse. The files `bug-*.md` have the details.
 | `accept-baseline` accepts only the incident's sign of a count difference | An acceptance hid a later fault of the other sign |
 | `verify` recomputes neither the suspicions nor the reconciliation scores of 0.2's versions. This is also a known issue | The detector's rules had to change; [keeping the old ones](bug-verify-rules-2.md) needs a second detector |
 | After an incident without an onset, faulty examples from before its detection stay | Such an incident deleted every example |
+| If two replicas with unknown keys are down, moving or removing one also excludes the other's key | [Neither could be moved or removed](bug-two-unknown-replica-keys.md) |
+| A kit that a replica command writes does not run on 0.2, which also limits going back | [An abandoned kit stayed valid](bug-abandoned-move-kit.md) |
+| `backup` needs upgraded replicas | Its [audit log could be ahead of its head](bug-backup-audit-ahead.md) |
+| `show-upload` fails if a full disk kept the client from saving the upload | It [showed an older upload](bug-show-upload-stale-on-full-disk.md) as the latest |
+| A bank's backup also needs `state/row-order/` | Rewritten or copied label files reverted corrections |
 | More inputs are refused | They were misread without an error |
 | `status` names the banks without labels | The operator could not tell why a round waited |
 | A repeated `add-replica` or `move-replica` waits for that replica; the first `add-replica` restarts the etcd members | Changes were reported complete too early, and unlisted keys were admitted |
@@ -21,4 +26,6 @@ the bug was worse. The files `bug-*.md` have the details.
 | An update on a base before a rollback is `stale`; an upload may pause for 10 s; observers and connections have limits | Updates undid a rollback, and one party could hold up the others |
 
 Other sentences were narrowed because 0.2 had not kept them either, such as "a revoked key stays refused after a restore" when every disk is lost.
+So were the replies to a client that [sends no `User-Agent`](bug-undocumented-user-agent.md), and the exit on a lost header that
+[a replaced key signed](bug-loss-after-key-replacement.md).
 Those that are bugs are in the README's known issues.
