@@ -6,8 +6,11 @@ from functools import cached_property
 from pathlib import Path
 
 import polars as pl
+from msgspec.structs import replace
 
 from fedspectra.graph.ingest.changes import get_absolute_name
+from fedspectra.graph.ingest.locations import respell_location
+from fedspectra.graph.version import Graph
 from fedspectra.protocol.errors import InputError
 from fedspectra.tables import BankSource, Part, TableOptions, iter_transfers, list_parts
 from fedspectra.tables.chunks import iter_chunks
@@ -18,7 +21,10 @@ from fedspectra.tables.table import Table
 class PartReader:
     """Given a `BankSource`, it reads a file as a part of its table, whose formats it may need."""
 
-    def __init__(self, options: TableOptions) -> None:
+    def __init__(self, options: TableOptions, graph: Graph) -> None:
+        if isinstance(options, BankSource):
+            names = [part.name for part in graph.transfer_parts]
+            options = replace(options, transfers=respell_location(options.transfers, names))
         self._options = options
 
     def iter_frames(self, name: str) -> Iterator[pl.DataFrame]:

@@ -30,6 +30,7 @@ from fedspectra.graph.ingest.changes import (
     has_corrections,
     is_merged,
 )
+from fedspectra.graph.ingest.locations import respell_location
 from fedspectra.graph.ingest.migration import migrate_source
 from fedspectra.graph.ingest.part_order import restore_part_order, save_part_order
 from fedspectra.graph.ingest.plan import IngestPlan, PlanChangedError
@@ -111,6 +112,10 @@ class GraphStore:
             ingested = record.source if record else IngestedSource()
             if record and record.layout.reader_version < MIN_SUMMARIZED_READER_VERSION:
                 ingested = migrate_source(ingested)
+            for name in TABLE_NAMES:
+                if location := getattr(source, name):
+                    names = [part.path for part in ingested.get_parts(name)]
+                    source = replace(source, **{name: respell_location(location, names)})
             self._plan = plan = IngestPlan(source, ingested, self._plan)
             plan.must_reread = record is not None and record.retention.is_reread_due()
             plan.shrunken_tables = {p.table for p in self.read_problems() if p.cause == "shrunken"}

@@ -60,7 +60,7 @@ def write_repair_report(path: Path, repair: Repair, options: TableOptions) -> No
 def _describe_changes(
     repair: Repair, options: TableOptions
 ) -> Iterator[tuple[Change, pl.DataFrame]]:
-    graph, reader = repair.graph, PartReader(options)
+    graph, reader = repair.graph, PartReader(options, repair.graph)
     # The store has no id for an external node, whose account row -1 selects the null.
     account_ids = graph.read_account_ids().extend_constant(None, 1)
     own_changes = [change for change in repair.changes if change.action != "added"]

@@ -43,6 +43,8 @@ _CONVERTED_AMOUNT_NAME = re.compile(
     r"(usd(ollars?)?|eur|euros?|gbp|chf|lcy|base|local|home|report(ed|ing)?|convert(ed)?"
     r"|equiv(alent)?|normali[sz]ed)+"
     rf"($|[^a-z]|{_AMOUNT_WORD})"
+    r"|(^|[^a-z])(usd|eur(?!op)|gbp|chf|lcy)"
+    r"|(?<!un)(?<!non)(convert|[eé]quiv|normali[sz]|report|local|home)|(?<!data)base(?!line)"
 )
 """A word may end in "usd", but "valeur", "debiteur" and "database" name no currency."""
 _COUNTERPARTY_NAME = re.compile(r"counter_?part|cpty|contra_|gegenkonto")

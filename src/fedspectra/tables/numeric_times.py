@@ -28,6 +28,7 @@ _MIN_DOTNET_TICKS, _MAX_DOTNET_TICKS = 6.3e17, 6.5e17
 _UNDELIMITED_DATE_WIDTHS = {"year-last": 8, "short-year": 6}
 """31012024 or 01312024, and 240131 as in SWIFT messages."""
 _SHORT_DATES = "dates of six digits"
+_SERIAL_DATES = "serial dates in the"
 _UNIX_EPOCH_SERIAL_DATE = 25_569
 _MIN_SERIAL_DATE, _MAX_SERIAL_DATE = 32_874, 54_789
 """The years 1990 to 2049, in a spreadsheet's days."""
@@ -80,6 +81,8 @@ def _infer_unit(numbers: NDArray[np.float64], name: str, context: FileContext) -
     notation = "serial-date" if is_serial else _find_date_notation(sample)
     if (order := context.options.date_order) and _are_short_dates(sample, order):
         notation = "short-year"
+        if is_serial and _are_serial_dates(sample, name, context):
+            notation = "serial-date"
     elif is_serial and _are_recent_short_dates(sample) and not scale:
         # 041225 among 031225 and 061225 is no serial date.
         notation = "short-year" if context.table.find_formats(_SHORT_DATES) else notation
@@ -88,6 +91,8 @@ def _infer_unit(numbers: NDArray[np.float64], name: str, context: FileContext) -
     if notation:
         if notation == "short-year":
             context.set_format(_SHORT_DATES, "present")
+        elif notation == "serial-date" and context.options.date_order:
+            context.set_format(f"{_SERIAL_DATES} {name}", "present")
         # A step counter passes through these ranges too, which the other part files then show.
         if (scale or context.assume_format(name, "calendar times")) == "step numbers":
             return "step"
@@ -99,6 +104,24 @@ def _infer_unit(numbers: NDArray[np.float64], name: str, context: FileContext) -
         )
     context.set_format(name, scale or "step numbers")
     return "unix" if scale else "step"
+
+
+def _are_serial_dates(sample: NDArray[np.float64], name: str, context: FileContext) -> bool:
+    """Return whether `sample`, which also has the form of short dates such as 042005, is serial.
+
+    Serial dates vary in the last two digits. A single one is a short date if that is recent, unless
+    another part has serial dates in the column whose scale is the format `name`.
+    """
+    if context.get_format(_SHORT_DATES):
+        return False
+    if context.options.date_order == "year-first":  # The years would be 2003 to 2005.
+        return True
+    day_count, year_count = (len(np.unique(each)) for each in np.divmod(sample, 100))
+    if day_count != year_count:
+        return year_count > day_count
+    return not _are_recent_short_dates(sample) or bool(
+        context.table.find_formats(f"{_SERIAL_DATES} {name}")
+    )
 
 
 def _are_day_numbers(sample: NDArray[np.float64], name: str, context: FileContext) -> bool:

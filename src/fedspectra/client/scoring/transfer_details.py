@@ -50,7 +50,7 @@ def describe_transfers(
     """
     stops = [part.stop for part in graph.transfer_parts]
     details: dict[int, TransferDetails] = {}
-    reader = PartReader(options)
+    reader = PartReader(options, graph)
     for index, group in itertools.groupby(
         sorted({*map(int, rows)}), lambda row: bisect.bisect(stops, row)
     ):
