@@ -53,3 +53,15 @@ def test_short_dates_in_the_range_of_serial_dates_are_read(tmp_path, prefix, par
     parts = np.array_split([f"{prefix}4{day}25" for day in (20, 21, 22)], part_count)
     times = read_column(tmp_path, "timestamp", *parts, date_order="month-first")
     assert times == [datetime(2025, 4, day, tzinfo=UTC).timestamp() for day in (20, 21, 22)]
+
+
+@pytest.mark.parametrize("order", [None, "day-first"])
+@pytest.mark.parametrize("day_count", [2, 13])
+def test_daily_parts_of_day_numbers_are_steps(tmp_path, day_count, order):
+    days = 20_815 + np.arange(day_count)
+    assert read_column(tmp_path, "timestamp", *days[:, None], date_order=order) == days.tolist()
+
+
+def test_cash_row_without_a_time_is_a_transfer(tmp_path):
+    rows = "1,2,3.5,5\nVAULT,,20,5\n" * 10 + "VAULT,,20,\n"
+    assert len(read_parts(tmp_path, f"src,dst,amount,timestamp\n{rows}")) == 21

@@ -34,7 +34,7 @@ _AUXILIARY_FILE_NAME = re.compile(
     re.IGNORECASE,
 )
 _UNSUPPORTED_TABLE_NAME = re.compile(
-    r"\.hoodie|.*\.metadata\.json|delete_delta_\d+_\d+.*"
+    r"\.hoodie(_partition_metadata.*)?|.*\.metadata\.json|delete_delta_\d+_\d+.*"
     r"|(base_\d{7}|delta_\d{7}_\d{7})(_\d{4})?(_v\d+)?"
 )
 _UUID = re.compile(r"[0-9a-f]{8}(-?[0-9a-f]{4}){3}-?[0-9a-f]{12}")

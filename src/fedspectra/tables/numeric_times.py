@@ -128,7 +128,7 @@ def _are_day_numbers(sample: NDArray[np.float64], name: str, context: FileContex
     """Return whether `sample`, which has the form of short dates such as 020825, counts days.
 
     A counter varies in the last two digits, and dates in the others. If `sample` does not decide,
-    the formats `name` and `_SHORT_DATES` of the table must.
+    the other parts must: by their formats `name` and `_SHORT_DATES`, or by their own values.
     """
     if sample.min() < _MIN_DAY_NUMBER or sample.max() >= _MAX_DAY_NUMBER:
         return False
@@ -141,6 +141,11 @@ def _are_day_numbers(sample: NDArray[np.float64], name: str, context: FileContex
         return False
     if "step numbers" in context.table.find_formats(name):
         return True
+    context.set_format(key := f"ambiguous day in the {name}", f"{sample[0]:.0f}")
+    days = np.append(sample, [float(each) for each in context.table.find_formats(key)])
+    day_count, year_count = (len(np.unique(each)) for each in np.divmod(days, 100))
+    if day_count != year_count:
+        return year_count > day_count
     raise AmbiguityError(
         f"{context.origin}: the time {sample[0]:.0f} can be a date such as 020825 or a number of "
         "days since 1970. Write the times as 2024-01-31, or pass --time-unit step."

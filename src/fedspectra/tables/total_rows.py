@@ -61,9 +61,9 @@ def reject_total_transfers(
     if is_caption.any() and _has_numbered_ids(text.filter(~is_other_empty)):
         # An account such as VAULT pays out round amounts, of which some equal a sum by chance.
         is_sum = _match_sums(transfers, is_caption, _MIN_ROUND_SUM_ROW_COUNT if has_times else 2)
-        rows = pl.DataFrame({"caption": text, "is_sum": is_sum})
+        rows = pl.DataFrame({"caption": text, "is_sum": is_sum | lacks_time})
         is_usual = rows.select(pl.col("is_sum").mean().over("caption") >= 0.5).to_series()
-        is_total |= is_caption & (lacks_time | (is_sum & is_usual))
+        is_total |= is_caption & rows["is_sum"] & is_usual
     context.reject_values(values, is_total, _PROBLEM)
 
 

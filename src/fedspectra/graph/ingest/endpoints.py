@@ -1,7 +1,7 @@
 """Checks of a sample of transfers or labels against the accounts table."""
 
 import re
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from functools import cached_property
 from itertools import compress
 
@@ -12,12 +12,13 @@ from numpy.typing import NDArray
 from fedspectra.graph.ingest.builder import SnapshotBuilder
 from fedspectra.graph.ingest.problems import EndpointError
 from fedspectra.tables.conversion import CASH_PREFIX
-from fedspectra.tables.keys import compute_node_keys
+from fedspectra.tables.keys import ZERO_FRACTION, compute_node_keys
 from fedspectra.tables.routing import canonicalize_qualified_ids
 from fedspectra.tables.row_kinds import MIN_NEGATIVE_SHARE, STATEMENT_ADVICE
 from fedspectra.tables.table import Table
 
 _SAMPLE_SIZE = 128
+_LARGE_SAMPLE_SIZE = 8192
 _SAMPLE_SIZE_IN_GROUP = 8
 _MIN_ROW_COUNT = 5
 _MIN_SHARE = 0.1
@@ -40,9 +41,7 @@ class EndpointChecker:
                 raise EndpointError(
                     f"{origin}: the {role} column is empty. Map another with --column."
                 )
-            misspelled = self._find_misspelled(sample[role])
-            if len(misspelled) >= max(_MIN_ROW_COUNT, _MIN_SHARE * len(sample)):
-                raise _create_spelling_error(origin, role, misspelled, len(sample))
+            self._check_spelling(transfers.select(role), origin, role, _MIN_ROW_COUNT)
         # A later, small part can consist of refunds.
         if self._is_first() and "amount" in sample.columns and not self._options.negative_amounts:
             count = np.count_nonzero(sample["amount"].to_numpy() < 0)
@@ -56,10 +55,13 @@ class EndpointChecker:
 
     def check_labels(self, labels: pl.DataFrame, origin: str) -> None:
         """Raise `EndpointError` for misspelled account ids, whose labels would never apply."""
-        sample = _sample_rows(labels, [len(labels)], _SAMPLE_SIZE)["account_id"]
-        misspelled = self._find_misspelled(sample) if self._builder.accounts else []
-        if misspelled and len(misspelled) >= _MIN_SHARE * len(sample):
-            raise _create_spelling_error(origin, "labelled", misspelled, len(sample))
+        if self._builder.accounts:
+            self._check_spelling(labels.select("account_id"), origin, "labelled", 1)
+
+    def check_updates(self, accounts: pl.DataFrame, origin: str) -> None:
+        """Raise `EndpointError` for misspelled ids, whose rows would add accounts."""
+        if self._builder.count_ids("accounts"):
+            self._check_spelling(accounts.select("account_id"), origin, "updated", 1)
 
     def may_refuse(self, transfers: pl.DataFrame, row_counts: Sequence[int]) -> bool:
         """Return whether the parts in `transfers`, of `row_counts` rows, need a check each."""
@@ -67,6 +69,16 @@ class EndpointChecker:
         return self._is_first() or any(
             self._find_misspelled(sample[role]) for role in ("src", "dst")
         )
+
+    def _check_spelling(self, ids: pl.DataFrame, origin: str, kind: str, min_count: int) -> None:
+        """Raise if a tenth of the one column of `ids`, and at least `min_count`, are misspelled."""
+        # The small sample shows whether any are misspelled, but not reliably how many.
+        for size in (_SAMPLE_SIZE, _LARGE_SAMPLE_SIZE):
+            sample = _sample_rows(ids, [len(ids)], size).to_series()
+            if not (misspelled := self._find_misspelled(sample)):
+                return
+        if len(misspelled) >= max(min_count, _MIN_SHARE * len(sample)):
+            raise _create_spelling_error(origin, kind, misspelled, len(sample))
 
     def _is_first(self) -> bool:
         return not (self._builder.transfers and self._builder.transfers.row_count)
@@ -129,7 +141,7 @@ def _sample_rows(frame: pl.DataFrame, row_counts: Sequence[int], size: int) -> p
     return frame[rows]
 
 
-def _list_spellings(text: str, templates: Iterable[str]) -> list[str]:
+def _list_spellings(text: str, templates: Sequence[str]) -> list[str]:
     """Return `text` in either case: as it is, bare, and padded and punctuated like `templates`."""
     compact = re.sub(r"(?<!^)-|[^\w-]|_", "", text)
     spellings = [text, compact, bare := compact.lstrip("0")]
@@ -137,4 +149,6 @@ def _list_spellings(text: str, templates: Iterable[str]) -> list[str]:
         characters = iter(bare.zfill(sum(map(str.isalnum, template))))
         filled = [next(characters) if slot.isalnum() else slot for slot in template]
         spellings.append("".join([*filled, *characters]))
+    if integer := re.fullmatch(rf"(-?\d+){ZERO_FRACTION}", text):
+        spellings += _list_spellings(integer[1], templates)
     return [change(spelling) for spelling in spellings for change in (str.upper, str.lower)]

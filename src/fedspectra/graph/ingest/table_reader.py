@@ -188,6 +188,8 @@ class TableReader:
                         self._endpoints.check_transfers(chunk.frame, part.name)
                     elif self._name == "labels":
                         self._endpoints.check_labels(chunk.frame, part.name)
+                    elif self._is_merged and not formats:
+                        self._endpoints.check_updates(chunk.frame, part.name)
                     self._formats.add_file(part.name, formats := chunk.formats)
                 summaries += getattr(batch, "summaries", [RowSummary(batch.row_count)])
                 self._add_batch(batch)

@@ -1,0 +1,68 @@
+"""Ids that are accounts only under another spelling."""
+
+import numpy as np
+import polars as pl
+import pytest
+
+from fedspectra.graph.store import GraphStore
+from fedspectra.protocol.errors import InputError
+from fedspectra.tables import BankSource
+
+NUMBERS = np.where(np.arange(2000) < 220, 1_000_000, 10_000_000) + np.arange(2000) * 4001
+PADDED_IDS = pl.Series(NUMBERS).cast(pl.String).str.zfill(8)
+
+
+def ingest_ids(directory, accounts, endpoints, labelled=None, **options):
+    """Ingest one accounts part for each of `accounts`, and return the graph."""
+    (directory / "accounts").mkdir()
+    for index, ids in enumerate(accounts):
+        pl.DataFrame({"account_id": ids}).write_parquet(directory / f"accounts/{index}.parquet")
+    transfers, labels = directory / "transfers.parquet", directory / "labels.parquet"
+    pl.DataFrame({"src": endpoints, "dst": endpoints}).write_parquet(transfers)
+    if labelled is not None:
+        pl.DataFrame({"account_id": labelled, "label": 1}).write_parquet(labels)
+        options["labels"] = labels
+    source = BankSource(
+        accounts=directory / "accounts", transfers=transfers, is_final=True, **options
+    )
+    return GraphStore(directory / "store").ingest(source)
+
+
+@pytest.mark.parametrize("is_label", [False, True])
+@pytest.mark.parametrize("seed", range(6))
+def test_just_over_a_tenth_of_misspelled_ids_is_refused_in_any_order(tmp_path, seed, is_label):
+    ids = np.random.default_rng(seed).permutation(NUMBERS)
+    with pytest.raises(InputError, match=r"11% of the .* another spelling"):
+        ingest_ids(tmp_path, [PADDED_IDS], *((PADDED_IDS, ids) if is_label else (ids,)))
+
+
+@pytest.mark.parametrize("suffix", [".00", ".0000"])
+def test_decimal_ids_of_padded_accounts_are_refused(tmp_path, suffix):
+    with pytest.raises(InputError, match="another spelling"):
+        ingest_ids(tmp_path, [PADDED_IDS], pl.Series(NUMBERS[:100]).cast(pl.String) + suffix)
+
+
+def test_account_updates_without_leading_zeros_are_refused(tmp_path):
+    with pytest.raises(InputError, match="another spelling"):
+        ingest_ids(tmp_path, [PADDED_IDS, NUMBERS[:100]], PADDED_IDS, account_updates=True)
+
+
+@pytest.mark.parametrize(
+    ("ids", "matching", "expected_count"),
+    [(NUMBERS[:100], "exact", 2100), (NUMBERS[:100], "loose", 2000), (NUMBERS + 1, None, 4000)],
+)
+def test_other_account_updates_are_read(tmp_path, ids, matching, expected_count):
+    options = {"account_updates": True, "id_matching": matching}
+    graph = ingest_ids(tmp_path, [PADDED_IDS, ids], PADDED_IDS, **options)
+    assert graph.account_count == expected_count
+
+
+@pytest.mark.xfail(
+    reason="bank10/loose_matching_drops_subaccount_suffix: .00 counts as a zero fraction",
+    raises=AssertionError,
+    strict=True,
+)
+def test_loose_matching_joins_the_sub_account_00(tmp_path):
+    ids = pl.Series(["47110.00", "47110.01"])
+    graph = ingest_ids(tmp_path, [ids], ids.str.replace(r"\.", "-"), id_matching="loose")
+    assert graph.node_count == 2
