@@ -57,12 +57,12 @@ def test_other_account_updates_are_read(tmp_path, ids, matching, expected_count)
     assert graph.account_count == expected_count
 
 
-@pytest.mark.xfail(
-    reason="bank10/loose_matching_drops_subaccount_suffix: .00 counts as a zero fraction",
-    raises=AssertionError,
-    strict=True,
-)
-def test_loose_matching_joins_the_sub_account_00(tmp_path):
+@pytest.mark.parametrize("separator", [".", "-", ""])
+@pytest.mark.parametrize("part_count", [1, 2])
+def test_loose_matching_joins_the_sub_account_00(tmp_path, part_count, separator):
     ids = pl.Series(["47110.00", "47110.01"])
-    graph = ingest_ids(tmp_path, [ids], ids.str.replace(r"\.", "-"), id_matching="loose")
+    parts = [ids] if part_count == 1 else [ids[:1], ids[1:]]
+    endpoints = ids.str.replace(r"\.", separator)
+    graph = ingest_ids(tmp_path, parts, endpoints, ids[:1], id_matching="loose")
     assert graph.node_count == 2
+    assert graph.labels.tolist() == [1, -1]

@@ -1,5 +1,7 @@
 """Converts id columns without changing any id."""
 
+import re
+
 import numpy as np
 import polars as pl
 import pyarrow as pa
@@ -18,6 +20,7 @@ _EXACT_SCIENTIFIC = r"^-?([1-9]\.\d+E\d+|\d\.\d{16,}e\+\d+|0E-\d\d?)$"
 _PLACEHOLDER_REFERENCE = (
     r"(?i)^(not[ _-]?(provided|available|applicable)|non?[ _-]?ref|unknown|none|null|0+)$"
 )
+_SUB_ACCOUNT = r"^\d+\.0*[1-9]\d*$"
 _COMMA, _POINT = b",."
 
 
@@ -51,8 +54,24 @@ def apply_id_matching(ids: pl.Series, context: FileContext) -> pl.Series:
     if context.options.id_matching != "loose" or ids.dtype != pl.String:
         return ids
     text = ids.str.replace(rf"^(-?\d+){ZERO_FRACTION}$", "${1}")
+    if not text.equals(ids) and _has_sub_accounts(ids, context):
+        text = ids
     text = text.str.to_uppercase().str.replace_all(r"(^-)|[\W_]", "${1}")
     return text.str.replace(r"^0+(.)", "${1}")
+
+
+def _has_sub_accounts(ids: pl.Series, context: FileContext) -> bool:
+    """Return whether an id such as 47110.01 shows that ".00" is a suffix, and no zero fraction."""
+    table, account_column = context.table, context.options.columns.get("account_id", "account_id")
+    return (
+        ids.str.contains(_SUB_ACCOUNT).any()
+        or table.has_sibling_value(account_column, _is_sub_account)
+        or table.has_value(ids.name, _is_sub_account)
+    )
+
+
+def _is_sub_account(value: str) -> bool:
+    return bool(re.search(_SUB_ACCOUNT, value))
 
 
 def convert_references(values: pl.Series, context: FileContext) -> pl.Series:

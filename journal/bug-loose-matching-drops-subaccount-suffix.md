@@ -1,0 +1,11 @@
+# Loose matching took the sub-account `.00` for a zero fraction
+
+`bank10/loose_matching_drops_subaccount_suffix`, found by a model testing input files. [An earlier fix](bug-loose-matching-decimal-ids.md) had caused it.
+
+- **Symptom.** The account `47110.00` did not join `47110-00`, as it did in 0.2, without an error.
+- **Cause.** The zero fraction was removed from each id by itself.
+- **Fix.** It stays if the column has an id such as `47110.01` in any part. Accounts and labels also consult each other.
+- **Rejected.** Trying both readings of a command's argument: an unknown `7.00` would score or erase account 700.
+- **Cost.** With loose matching and decimal ids, each part's id columns are scanned once more. Commands need `4711000` or `47110-00`. An
+  endpoint column whose only sub-accounts are `.00` is still read as decimals.
+- **Test.** `tests/graph/test_misspelled_ids.py::test_loose_matching_joins_the_sub_account_00`.
