@@ -8,8 +8,8 @@
 - **Fix.** Peers of any smaller size count if they are later than the file's sources, mostly equal to it, and have 95% of the ids
   that it shares with those sources. Updates differ from the base, and reviews rarely cover it. Such peers outweigh a merge.
 - **Undecidable.** One file that is exactly the union of an earlier export's shards is a compaction of that export, or a new one
-  in which nothing has changed since. If it contradicts a later file, it is refused, unless it complements a new export of the
-  same ingest. The expected-to-fail test of `fewer_shards` had that form, unlike the script. It now changes one value too, and the
+  in which nothing has changed since. If it contradicts a later file, it is refused, unless the same ingest has a new
+  export. The expected-to-fail test of `fewer_shards` had that form, unlike the script. It now changes one value too, and the
   exact form has its own test.
 - **Attempts.** The first version refused 4 of 48 seeded jobs, because it ignored a file's last row as possibly truncated.
   Another was misread, because half of a shard's values changed back and it contained two earlier shards; the exception covers it too.

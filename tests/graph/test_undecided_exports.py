@@ -17,7 +17,7 @@ def deliver_shards(job, day, values, sizes, *, is_shuffled=False):
     ]
 
 
-@pytest.mark.parametrize("seed", [*range(12), 18, 59])
+@pytest.mark.parametrize("seed", [*range(12), 18, 28, 59])
 def test_newest_export_wins_with_shards_of_any_number_and_size(bank, seed):
     job, exports = Job(bank, ["labels", "accounts"][seed % 2], seed), []
     generator = job.generator
@@ -115,4 +115,36 @@ def test_undecided_file_is_read_if_it_contradicts_no_other(bank):
     deliver_shards(job, 1, create_values(6), [30] * 4)
     job.check_values()
     job.move_rows(paths, job.directory / "merged.csv")
+    job.check_values()
+
+
+@pytest.mark.parametrize("is_one_file", [False, True])
+@pytest.mark.parametrize("change", ["none", "erasure", "addition", "many additions"])
+def test_small_reviews_of_every_alert_are_no_export(bank, is_one_file, change):
+    job, paths = Job(bank, "labels", 0), []
+    if is_one_file:
+        paths.append(job.deliver_rows("alerts", dict.fromkeys(range(50), 1)))
+    for start in range(0, 50, 5):
+        keys = range(start, start + 5)
+        if not is_one_file:
+            paths.append(job.deliver_rows(f"alerts-{start}", dict.fromkeys(keys, 1)))
+        job.deliver_rows(f"reviews-{start}", {key: int(key > start) for key in keys})
+    job.check_values()
+    if change == "erasure":
+        job.erase_account(1)
+    elif change != "none":
+        added = range(50, 51 if change == "addition" else ACCOUNT_COUNT)
+        paths.insert(0, job.deliver_rows("unread", dict.fromkeys(added, 1)))
+    job.move_rows(paths, job.directory / "alerts.csv")
+    job.check_values()
+
+
+def test_changed_export_of_a_part_of_the_table_overrides_an_earlier_correction(bank):
+    job = Job(bank, "labels", 0)
+    job.deliver_rows("history", dict.fromkeys(range(70, ACCOUNT_COUNT), 0))
+    path = job.deliver_rows("export-1", dict.fromkeys(range(70), 0))
+    job.deliver_rows("manual", {5: 1})
+    job.check_values()
+    job.deliver_rows("export-2", dict.fromkeys(range(70), 0) | {6: 1})
+    path.unlink()
     job.check_values()

@@ -2,7 +2,7 @@
 
 An export has each id about once, and so do the table's other exports, which have mostly the same
 ids. A compaction or a part with corrections has no such peers. A file with peers is new, unless it
-has the name of an earlier file and no row that this one lacked. Undecided are the exact union of
+has the name of an earlier file and no row that this one lacked. Undecided are a merge of
 an earlier export's shards, and an edited file whose peers have changed most of its values.
 """
 
@@ -33,9 +33,9 @@ _EXTENSION = re.compile(r"(?i)(\.(csv|tsv|txt|parquet|pq|gz|bz2|zst|zstd|snappy)
 
 _Directory = tuple[str, ...]
 _Kind = Literal["export", "copy", "undecided", "superseded"]
-"""Only the changed rows of a copy are new. `superseded` is a merge of rows that later files have
-mostly changed. It and `undecided` are copies unless they complement a new export, but the latter is
-refused if it contradicts a later file.
+"""Only the changed rows of a copy are new. An `undecided` file is an export beside a new one or an
+undecided peer, and otherwise a copy, which is refused if it contradicts a later file. `superseded`
+is a merge of rows that later files have mostly changed: a copy, unless it complements a new export.
 """
 
 
@@ -76,9 +76,6 @@ class _Files:
 
     def has_unique_ids(self, file: int) -> bool:
         return self.rows[file]["id_hash"].n_unique() >= _UNIQUE_SHARE * len(self.rows[file])
-
-    def count_sampled_ids(self, file: int) -> int:
-        return self.sample_rows([file])["id_hash"].n_unique()
 
     def sort_hashes(self, files: frozenset[int]) -> UInt64Array:
         return pl.concat([self.rows[file]["row_hash"] for file in files]).sort().to_numpy()
@@ -121,15 +118,15 @@ def find_exports(
         if file not in appended and paths[file] not in rewritten:
             files[comparison.classify_file(file)].append(file)
     exports = files["export"] + files["undecided"]
-    shards = comparison.select_further_shards(
-        files["undecided"] + files["superseded"], files["export"]
-    )
-    if undecided := {*files["undecided"]} - {*shards}:
-        reject_undecided_rows(comparison.find_conflicts(undecided), paths)
+    if has_export := bool(files["export"]) or comparison.has_common_ids(files["undecided"]):
+        exports += comparison.select_further_shards(files["superseded"], exports)
+    elif files["undecided"]:
+        reject_undecided_rows(comparison.find_conflicts(files["undecided"]), paths)
     times = dict(rows.group_by("path_hash").agg(pl.col("modified_ns").first()).rows())
     first_ns = min((times[file] for file in exports), default=max(times.values()))
     later = [file for file in times.keys() - changed if times[file] > first_ns]
-    return files["export"] + shards + comparison.select_repeated_exports(later, exports)
+    repeated = comparison.select_repeated_exports(later, exports)
+    return exports + repeated if has_export else repeated
 
 
 class _Comparison:
@@ -171,16 +168,15 @@ class _Comparison:
         namesakes = self._find_namesakes(file, sources)
         if namesakes and not self._has_new_rows(file, namesakes):
             return "copy"
-        overlaps = [self._sources[file][source] for source in sources]
-        ids, later_peers = _collect_ids(overlaps), self._select_later_peers(file, sources)
+        ids = _collect_ids([self._sources[file][source] for source in sources])
+        later_peers = self._select_later_peers(file, sources, has_name=bool(namesakes))
         has_complete_peers = _covers_ids(_select_equal(later_peers), ids)
         if self._is_merged(file, sources):
-            if has_complete_peers:
-                return "undecided" if self._is_union(file, sources) else "export"
             if not _covers_ids(later_peers.values(), ids):
                 return "copy"
-            has_changed_values = sum(each.equal_count for each in overlaps) < len(ids)
-            return "undecided" if has_changed_values else "superseded"
+            if self._has_changed_values(file):
+                return "export" if has_complete_peers else "undecided"
+            return "undecided" if has_complete_peers else "superseded"
         row_count, peers = len(self._present.rows[file]), self._select_peers(file)
         if has_complete_peers or _covers_sample(_select_equal(peers), row_count):
             return "export"
@@ -193,9 +189,13 @@ class _Comparison:
             return "undecided" if is_edited else "export"
         return "export" if not namesakes and self._replaces_table(file, sources) else "copy"
 
+    def has_common_ids(self, files: list[int]) -> bool:
+        """Return whether two of the changed `files` share an id, as successive exports do."""
+        return any((self._peers[file].keys() & files) - {file} for file in files)
+
     def select_further_shards(self, files: list[int], exports: list[int]) -> list[int]:
         """Return those of `files` that complement the new `exports`: they share no id."""
-        return [file for file in files if exports and self._peers[file].keys().isdisjoint(exports)]
+        return [file for file in files if self._peers[file].keys().isdisjoint(exports)]
 
     def find_conflicts(self, files: Collection[int]) -> pl.DataFrame:
         """Return the rows of `files` that apply only if they are new, and their `rival` files."""
@@ -243,13 +243,24 @@ class _Comparison:
             and minimum <= len(self._present.rows[peer]) <= _SIZE_RATIO * self._changed_count
         }
 
-    def _select_later_peers(self, file: int, sources: Collection[int]) -> dict[int, _Overlap]:
-        """Return the peers of `file`, however small, that are later than one of its `sources`."""
-        position = min(self._last_positions[source] for source in sources)
+    def _select_later_peers(
+        self, file: int, sources: Collection[int], *, has_name: bool
+    ) -> dict[int, _Overlap]:
+        """Return the peers of `file` that can belong to an export after that of `sources`.
+
+        Small files count only if they follow all of several sources, whose name `file` lacks.
+        Otherwise they are rather reviews or updates.
+        """
+        positions = [self._last_positions[source] for source in sources]
+        large_peers, is_resharded = self._select_peers(file), len(sources) > 1 and not has_name
         return {
             peer: overlap
             for peer, overlap in self._select_peers(file, minimum_share=0).items()
-            if peer not in self._unchanged or self._last_positions[peer] > position
+            if (peer in large_peers or is_resharded)
+            and (
+                peer not in self._unchanged
+                or self._last_positions[peer] > (min if peer in large_peers else max)(positions)
+            )
         }
 
     def _is_superseded(self, peer: int) -> bool:
@@ -259,28 +270,30 @@ class _Comparison:
         return _covers_sample(others, len(self._present.rows[peer]))
 
     def _is_merged(self, file: int, sources: Collection[int]) -> bool:
-        """Return whether `file` consists mainly of nearly whole sources, some of them smaller."""
-        counts = [
-            len(self._earlier.rows[source])
-            for source in sources
-            if (overlap := self._successors[source].get(file))
-            and _is_majority(overlap.equal_count, len(self._earlier.rows[source]))
-        ]
-        row_count = len(self._present.rows[file])
-        return 2 * sum(counts) > row_count and min(counts) < _MAJORITY_SHARE * row_count
-
-    def _is_union(self, file: int, sources: Collection[int]) -> bool:
-        """Return whether `file` has each sampled id of `sources`, and no new row."""
-        return self._compute_repeated_share(file, self._replaced) == 1 and all(
+        """Return whether `file` has most of the rows of a source that is only a part of it."""
+        return any(
             (overlap := self._successors[source].get(file))
-            and len(overlap.id_hashes) >= self._earlier.count_sampled_ids(source)
+            and _is_majority(overlap.equal_count, len(self._earlier.rows[source]))
+            and len(self._earlier.rows[source]) < _MAJORITY_SHARE * len(self._present.rows[file])
             for source in sources
         )
 
+    def _has_changed_values(self, file: int) -> bool:
+        """Return whether `file` has a row that the replaced files lacked, for a known id."""
+        rows = self._present.rows[file].sort("row_hash")
+        rows = rows.filter(
+            ~_contains(self._sort_hashes(self._replaced), rows["row_hash"].to_numpy())
+        )
+        return bool(_contains(self._earlier_ids, rows["id_hash"].to_numpy()).any())
+
+    @cached_property
+    def _earlier_ids(self) -> UInt64Array:
+        return self._saved["id_hash"].unique().sort().to_numpy()
+
     def _replaces_table(self, file: int, sources: Collection[int]) -> bool:
-        """Return whether `file` belongs to a replacement of most of the table's ids."""
+        """Return whether `file` changes values, or helps to replace most of the table's ids."""
         if self._has_new_rows(file, self._replaced):
-            return self._changed_id_share >= _MAJORITY_SHARE
+            return self._changed_id_share >= _MAJORITY_SHARE or self._has_changed_values(file)
         rows = self._present.rows[file]
         if not any(len(self._earlier.rows[source]) == len(rows) for source in sources):
             return False
