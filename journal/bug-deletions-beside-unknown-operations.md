@@ -4,10 +4,11 @@
 
 - **Symptom.** With an `operation` of `opened`, `amended` and `deleted`, the deleted rows were accounts.
 - **Cause.** One word outside a list made the column a feature. [A longer list](bug-exports-and-corrections-confused.md) only moved the limit.
-- **Fix.** Other words no longer matter. A spelled-out deletion is refused under a name such as `operation`, and under `action` or
-  `event_type` beside a word for an insertion. `D` is refused beside an insertion and an update. `--categorical` declares a feature.
+- **Fix.** Other words no longer matter. A spelled-out deletion is refused under a name such as `operation`. Under `action` or
+  `event_type`, only `delete` is, beside a word for an insertion: a first version also refused the feature `new`, `review`, `removed`. `D` is refused beside an insertion and an update. `--categorical` declares a feature.
 - **Failed attempt.** Exempting the model's features: later parts are read with the features of the first, so the result depended on how
   the table was cut.
-- **Cost.** A feature with such a name and such values needs `--categorical`. `C` and `D` alone stay a feature, and so do deletions in
-  another language: no name or value tells them from categories.
+- **Cost.** A feature with such a name and such values needs `--categorical`. 
+- **Open,** an expected failure. `D` beside other letters, as in `A`, `M`, `D` or `I`, `D`, `X`, stays a feature, and so do deletions in
+  another language: the same bytes are a correct table with a coded feature, which 0.2 read.
 - **Test.** `tests/tables/test_account_operations.py`.

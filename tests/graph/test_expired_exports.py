@@ -67,3 +67,9 @@ def test_deleting_the_shards_of_one_export_in_steps_holds_the_table(files):
     for shard in range(12):
         files.write_part(shard, range(shard, 240, 12), 0)
     assert [files.delete_parts(shard) for shard in range(7)][-1] == ["shrunken"]
+
+
+def test_deleting_the_only_export_with_fraud_holds_the_table(files):
+    files.write_part(0, range(200), pl.Series(range(200)) // 190)
+    files.write_part(1, range(190), 0)
+    assert files.delete_parts(0) == ["shrunken"]

@@ -25,6 +25,8 @@ CHANGE_DATA = [
     ("operationType", ["added", "changed", "removed"]),
     ("op_type", ["I", "UN", "UO", "D"]),
     ("op_code", ["D", "L", "U", "I"]),
+    ("operation", ["c", "u", "d", "r", "m"]),
+    ("action", ["UPDATE", "DELETE", "MERGE"]),
     ("action", ["created", "frozen", "deleted"]),
     ("event_type", ["AccountOpened", "AccountRenamed", "AccountDeleted"]),
     ("event_name", ["account.created", "account.verified", "account.deleted"]),
@@ -51,9 +53,21 @@ def test_option_overrides_the_refusal(read_values, name, values):
         ("operation", ["D", "W", "T", "I"]),
         ("op_type", ["A", "B", "C", "D", "U"]),
         ("operation", ["opened", "closed", "delete_payee"]),
+        ("action", ["none", "review", "removed", "new"]),
+        ("event_type", ["open", "closed", "removed"]),
         ("action", ["login", "update_profile", "delete"]),
         ("event_type", ["view", "cart", "remove", "purchase"]),
     ],
 )
 def test_categories_that_mark_no_deletion_are_read(read_values, name, values):
     assert len(read_values(name, values)) == len(values)
+
+
+@pytest.mark.xfail(
+    reason="bank7/deletions_beside_other_operations: the letters equal a feature's codes",
+    strict=True,
+)
+@pytest.mark.parametrize("letters", ["IDX", "UDX", "AMD"])
+def test_deletions_are_refused_beside_unknown_letters(read_values, letters):
+    with pytest.raises(InputError, match="marks a deletion"):
+        read_values("operation", [*letters])

@@ -18,6 +18,7 @@ from contextlib import ExitStack, contextmanager, suppress
 from functools import partial
 from pathlib import Path
 
+import numpy as np
 import polars as pl
 from msgspec.structs import replace
 
@@ -42,6 +43,7 @@ from fedspectra.graph.ingest.problems import (
 )
 from fedspectra.graph.ingest.reading import apply_change, recycle_memory
 from fedspectra.graph.ingest.row_order import RowHistory
+from fedspectra.graph.ingest.shrinkage import IdCounts
 from fedspectra.graph.ingest.stored_rows import StoredRows
 from fedspectra.graph.memory import check_memory
 from fedspectra.graph.storage.arrays import ArrayVerifier, FileStorage, create_damage_error
@@ -310,13 +312,21 @@ class GraphStore:
 
     def _count_ids(
         self, record: SnapshotRecord | None, builder: SnapshotBuilder, table: TableName
-    ) -> tuple[int, int]:
-        """Return the number of distinct ids of `table` in `record` and in `builder`."""
-        assert record is not None
-        count = record.layout.accounts.nodes.length if table == "accounts" else 0
-        if table == "labels" and (labels := record.layout.labels):
-            count = pl.Series(self._open_latest(record).storage.arrays[labels.keys]).n_unique()
-        return count, builder.count_ids(table)
+    ) -> IdCounts:
+        """Compare the ids of the accounts or labels `table` in `record` with those in `builder`."""
+        assert record is not None and builder.accounts is not None
+        stored, layout = self._open_latest(record).storage, record.layout
+        if table == "accounts":
+            nodes = stored.account_nodes[stored.arrays[layout.accounts.labels] > 0]
+            is_kept = builder.find_accounts(stored.node_keys[nodes])
+            counts = layout.accounts.nodes.length, builder.accounts.nodes.length
+        elif layout.labels:
+            keys, new_keys = stored.arrays[layout.labels.keys], builder.load_label_keys()
+            is_kept = np.isin(np.unique(keys[stored.arrays[layout.labels.labels] > 0]), new_keys)
+            counts = pl.Series(keys).n_unique(), pl.Series(new_keys).n_unique()
+        else:
+            return IdCounts(0, 0, 0, 0)
+        return IdCounts(*counts, len(is_kept), int(is_kept.sum()))
 
     def _open_histories(self, source: BankSource) -> dict[TableName, RowHistory]:
         tables = (table for table in TABLE_NAMES if has_corrections(source, table))

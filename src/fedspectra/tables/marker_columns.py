@@ -23,7 +23,7 @@ _CHANGE_WORDS = r"[-+][ud]|update\w*|deleted?|modify|remove"
 _DELETION_WORDS = r"d|-[ud]|update_?(preimage|before)|deleted?|remove"
 _OPERATION_WORDS = (
     rf"[iudkrt]|\+i|insert\w*|upsert|created?|read|add|change|pk.update|{_CHANGE_WORDS}"
-    r"|replace|modified|load|snapshot|truncate"
+    r"|replace|modified|load|snapshot|truncate|merge"
 )
 _SPELLED_DELETION = (
     r"((sql|hard|soft|row|record|account)[._]?)?(deleted?|deletion|removed?|purged?)"
@@ -108,14 +108,14 @@ def _reject_deletions_among_operations(
     def has_value(test: ValueTest) -> bool:
         return any(map(test, values)) or context.table.has_value(text.name, test)
 
-    # C is Debezium's "create" beside its U or R, and otherwise a credit or a grade.
+    # C and M are Debezium's "create" and "message" beside its U or R, and otherwise categories.
     if not has_value(_is_category) and (
-        not has_value(_is_letter_c) or has_value(_is_letter_u_or_r)
+        not has_value(_is_letter_c_or_m) or has_value(_is_letter_u_or_r)
     ):
         is_change_data = True
     elif has_value(_is_spelled_deletion):
         is_operation = re.fullmatch(_OPERATION_NAME, name.replace("_", ""))
-        is_change_data = bool(is_operation) or has_value(_is_insertion)
+        is_change_data = bool(is_operation) or (has_value(_is_delete) and has_value(_is_insertion))
     else:
         is_change_data = has_value(_is_insertion) and has_value(_is_update)
     if is_change_data:
@@ -131,6 +131,11 @@ def _is_spelled_deletion(value: str) -> bool:
     return bool(re.fullmatch(_SPELLED_DELETION, value))
 
 
+def _is_delete(value: str) -> bool:
+    """Unlike "removed", this is no usual state of an account or of an alert."""
+    return "delet" in value and _is_spelled_deletion(value)
+
+
 def _is_insertion(value: str) -> bool:
     return bool(re.fullmatch(_INSERTION_WORDS, value))
 
@@ -140,11 +145,11 @@ def _is_update(value: str) -> bool:
 
 
 def _is_category(value: str) -> bool:
-    return not is_missing(value) and not re.fullmatch(f"c|{_OPERATION_WORDS}", value)
+    return not is_missing(value) and not re.fullmatch(f"[cm]|{_OPERATION_WORDS}", value)
 
 
-def _is_letter_c(value: str) -> bool:
-    return value == "c"
+def _is_letter_c_or_m(value: str) -> bool:
+    return value in ("c", "m")
 
 
 def _is_letter_u_or_r(value: str) -> bool:

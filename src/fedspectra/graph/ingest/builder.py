@@ -97,13 +97,9 @@ class SnapshotBuilder:
         ids = view_id_batch(content)
         return pl.concat([pl.Series(ids[: count // 2]), pl.Series(ids[-count // 2 :])])
 
-    def count_ids(self, table: str) -> int:
-        """Return the number of distinct ids so far in the "accounts" or the "labels" `table`."""
-        if table == "accounts":
-            return self.accounts.nodes.length if self.accounts else 0
-        return (
-            pl.Series(self._storage.load_array(self.labels.keys)).n_unique() if self.labels else 0
-        )
+    def load_label_keys(self) -> NDArray[np.uint64]:
+        """Return the node key of each row so far of the labels table."""
+        return self._storage.load_array(self.labels.keys) if self.labels else np.empty(0, np.uint64)
 
     def expire_parts(self, names: Collection[str]) -> None:
         """Drop the parts `names`, which must precede every other part that has rows."""

@@ -60,7 +60,7 @@ class EndpointChecker:
 
     def check_updates(self, accounts: pl.DataFrame, origin: str) -> None:
         """Raise `EndpointError` for misspelled ids, whose rows would add accounts."""
-        if self._builder.count_ids("accounts"):
+        if self._builder.accounts and self._builder.accounts.nodes.length:
             self._check_spelling(accounts.select("account_id"), origin, "updated", 1)
 
     def may_refuse(self, transfers: pl.DataFrame, row_counts: Sequence[int]) -> bool:

@@ -19,7 +19,7 @@ from fedspectra.graph.ingest.changes import (
     list_table,
 )
 from fedspectra.graph.ingest.problems import InputProblem, describe_error
-from fedspectra.graph.ingest.shrinkage import Peak, find_shrinkage, is_superseded_expiry
+from fedspectra.graph.ingest.shrinkage import IdCounts, Peak, find_shrinkage, is_superseded_expiry
 from fedspectra.protocol.errors import InputError
 from fedspectra.tables import BankSource, Part
 from fedspectra.tables.source import encode_options
@@ -96,11 +96,11 @@ class IngestPlan:
         self,
         peaks: Mapping[TableName, Peak],
         result: IngestedSource,
-        count_ids: Callable[[TableName], tuple[int, int]],
+        count_ids: Callable[[TableName], IdCounts],
     ) -> dict[TableName, Peak]:
         """Return `peaks` after `result`, or hold a shrunken table and raise `PlanChangedError`.
 
-        `count_ids` returns a table's number of distinct ids in the stored snapshot and in `result`.
+        `count_ids` compares a table's ids in the stored snapshot with those in `result`.
         """
         updated = {}
         for table in TABLE_NAMES:

@@ -2,6 +2,7 @@
 
 import time
 from collections.abc import Callable, Sequence
+from typing import NamedTuple
 
 import msgspec
 from msgspec.structs import replace
@@ -39,22 +40,33 @@ class Peak(msgspec.Struct, frozen=True):
         return replace(first, successors=tuple(successors))
 
 
+class IdCounts(NamedTuple):
+    """A table's distinct ids before and after a change."""
+
+    before: int
+    after: int
+    fraud: int
+    """The ids that had a fraud label before."""
+    kept_fraud: int
+    """Those of them that still have a row."""
+
+
 def is_superseded_expiry(
     before: Sequence[IngestedPart],
     after: Sequence[IngestedPart],
-    count_ids: Callable[[], tuple[int, int]],
+    count_ids: Callable[[], IdCounts],
 ) -> bool:
-    """Return whether only the oldest parts are gone, and later rows replace nearly all of theirs.
-
-    `count_ids` returns the table's number of distinct ids before and after the change.
-    """
+    """Return whether only the oldest parts are gone, and later rows replace nearly all theirs."""
     files = {(part.path, part.changed_ns) for part in after}
     is_kept = [(part.path, part.changed_ns) in files for part in before]
     if not any(is_kept) or is_kept[0] or is_kept != sorted(is_kept):
         return False
-    before_count, after_count = count_ids()
-    expired_count = min(count_rows(before[: is_kept.index(True)]), before_count)
-    return before_count - after_count <= (1 - _MIN_SHARE_OF_FEWER_PARTS) * expired_count
+    counts = count_ids()
+    expired_count = min(count_rows(before[: is_kept.index(True)]), counts.before)
+    is_replaced = counts.before - counts.after <= (1 - _MIN_SHARE_OF_FEWER_PARTS) * expired_count
+    lost_count = counts.fraud - counts.kept_fraud
+    has_lost_fraud = lost_count >= _MIN_LOST_ROW_COUNT and lost_count > _MIN_SHARE * counts.fraud
+    return is_replaced and not has_lost_fraud
 
 
 def find_shrinkage(
