@@ -13,7 +13,7 @@ HANDSHAKE_SECONDS = 0.15
 
 
 @pytest.mark.xfail(
-    reason="K26: banks abandon handshakes that queue at a busy replica, and repeat them",
+    reason="K26: banks abandon connections that queue at a busy replica, and connect again",
     strict=False,
 )
 async def test_burst_of_connections_is_not_repeated(tmp_path, monkeypatch):

@@ -19,6 +19,7 @@ from fedspectra.coordinator.http.connection_limits import (
     HandshakeLimiter,
     shut_down_connection,
 )
+from fedspectra.coordinator.http.handshake_queue import HandshakeQueue
 from fedspectra.pki.identity import get_peer_identity
 
 logger = logging.getLogger(__name__)
@@ -46,6 +47,7 @@ class TlsListener:
         self._handshakes: set[asyncio.Task[None]] = set()
         self._unauthenticated: OrderedDict[socket.socket, None] = OrderedDict()
         self._handshake_limiter = HandshakeLimiter()
+        self._handshake_queue = HandshakeQueue()
         self._connection_limiter = ConnectionLimiter()
         listener.setblocking(False)
         listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)  # Connections inherit it.
@@ -101,6 +103,10 @@ class TlsListener:
         task.add_done_callback(self._handshakes.discard)
 
     async def _start_tls(self, connection: socket.socket, address: str) -> None:
+        if not await self._handshake_queue.wait_for_admission(connection, address):
+            self._unauthenticated.pop(connection, None)
+            connection.close()
+            return
         # A certificate without an identity raises ValueError here and in each request.
         with contextlib.suppress(OSError, ValueError):
             transport, _ = await asyncio.get_running_loop().connect_accepted_socket(
