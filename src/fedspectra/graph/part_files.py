@@ -1,6 +1,6 @@
 """Reads one of a snapshot's transfer files again, for the text ids that the store only hashes."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Set
 from contextlib import suppress
 from functools import cached_property
 from pathlib import Path
@@ -15,7 +15,14 @@ from fedspectra.protocol.errors import InputError
 from fedspectra.tables import BankSource, Part, TableOptions, iter_transfers, list_parts
 from fedspectra.tables.chunks import iter_chunks
 from fedspectra.tables.source import TRANSFER_ROLES
-from fedspectra.tables.table import Table
+from fedspectra.tables.table import PROBE_FORMATS, Table
+
+
+class _IdTable(Table):
+    """A table that is read for its ids, also after the part that decided a format has expired."""
+
+    def find_formats(self, name: str) -> Set[str]:
+        return super().find_formats(name) or PROBE_FORMATS.get(name, frozenset())
 
 
 class PartReader:
@@ -28,7 +35,10 @@ class PartReader:
         self._options = options
 
     def iter_frames(self, name: str) -> Iterator[pl.DataFrame]:
-        """Yield the transfers of the file at the absolute path `name`, or raise `InputError`."""
+        """Yield the transfers of the file at the absolute path `name`, or raise `InputError`.
+
+        Only the ids are reliable: times and amounts can have an arbitrary one of several readings.
+        """
         if (part := self._parts.get(name)) is None:
             yield from iter_transfers(Path(name), self._options)
             return
@@ -45,4 +55,4 @@ class PartReader:
 
     @cached_property
     def _table(self) -> Table:
-        return Table([*self._parts.values()], TRANSFER_ROLES, self._options)
+        return _IdTable([*self._parts.values()], TRANSFER_ROLES, self._options)

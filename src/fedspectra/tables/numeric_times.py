@@ -73,6 +73,7 @@ def _infer_unit(numbers: NDArray[np.float64], name: str, context: FileContext) -
     scale = context.get_format(name)
     if len(sample) == 0 or scale == "step numbers":
         return "step"
+    _reject_year_last_times(sample, context)
     seconds = sample / _find_ticks_per_second(sample)
     if np.mean((seconds >= MIN_CALENDAR_SECONDS) & (seconds < MAX_CALENDAR_SECONDS)) > 0.5:
         context.set_format(name, "calendar times")
@@ -220,6 +221,21 @@ def _parse_undelimited_dates(
         return parse_text_times(text, context).to_numpy()
     except InputError as error:
         raise type(error)(f"{error} If the numbers are not dates, pass --time-unit step.") from None
+
+
+def _reject_year_last_times(sample: NDArray[np.float64], context: FileContext) -> None:
+    """Refuse times such as 31012024134500, which would be Unix milliseconds or steps."""
+    for scale in (10**4, 10**6):
+        dates, times = np.divmod(sample, scale)
+        hours, rest = np.divmod(times * (10**6 // scale), 10**4)
+        is_time = (hours < 24) & (rest < 6000) & (rest % 100 < 60)
+        is_time &= (dates >= 10**6) & (dates < 10**8)
+        if is_time.all() and _find_date_notation(dates) == "year-last":
+            raise InputError(
+                f"{context.origin}: times such as {sample[0]:.0f} have a date with the year last. "
+                "Write them as 2024-01-31 13:45:00, or pass --time-unit if they are Unix times or "
+                "steps."
+            )
 
 
 def _reject_rounded_times(text: pl.Series, context: FileContext) -> None:

@@ -39,7 +39,7 @@ from fedspectra.tables.text import normalize_value
 
 _PROBED_PART_COUNT = 32
 _PROBED_BATCH_COUNT = 16
-_PROBE_FORMATS = {"decimal_separator": {"."}, "date_order": {"day-first"}}
+PROBE_FORMATS = {"decimal_separator": {"."}, "date_order": {"day-first"}}
 """Arbitrary values, so that one ambiguous column does not hide what the next one determines."""
 _RELATED_PART_COUNT = 4
 _DISTINCT_VALUE_LIMIT = 20_000
@@ -68,7 +68,7 @@ class Table(TableProbe):
 
     def find_formats(self, name: str) -> Set[str]:
         values = {formats[name] for formats in self._sampled_formats if name in formats}
-        if not values and name in _PROBE_FORMATS:
+        if not values and name in PROBE_FORMATS:
             return {formats[name] for formats in self._all_formats if name in formats}
         return values
 
@@ -259,11 +259,11 @@ def _probe_formats(part: Part, settings: _Settings) -> Formats:
     with suppress(InputError), translate_read_errors(part):
         opened = settings.open_part(part)
         for decode in islice(opened.iter_decoders(), _PROBED_BATCH_COUNT):
-            context = replace(opened.context, table=_FixedFormats(_PROBE_FORMATS.get))
+            context = replace(opened.context, table=_FixedFormats(PROBE_FORMATS.get))
             with suppress(AmbiguityError):
                 opened.converter.convert_batch(decode(context), context)
             formats = {**context.formats, **formats}
-            if all(n in formats or ASSUMED_PREFIX + n not in formats for n in _PROBE_FORMATS):
+            if all(n in formats or ASSUMED_PREFIX + n not in formats for n in PROBE_FORMATS):
                 break
     return formats
 
