@@ -35,15 +35,42 @@ async def assert_continues_history(cluster, expected):
     assert (await cluster.run_round(101, "a")).version == 102
 
 
-async def test_survivor_that_a_move_is_leaving_is_restored(tmp_path):
+async def restore_copy(cluster):
+    """Restore a copy of the first replica's data directory on the second replica."""
+    ignore = shutil.ignore_patterns("client.sock*")
+    shutil.copytree(cluster.get_data_directory(0), cluster.get_data_directory(1), ignore=ignore)
+    assert (await restore_replica(cluster.load_config(1), 100, None)).version == 1
+
+
+async def test_copy_of_a_survivor_that_a_move_is_leaving_is_restored(tmp_path):
     async with run_consortium(tmp_path, "a") as (cluster, operator):
         expected = await commit_version(cluster)
         await begin_leaving(cluster, operator, "move-replica")
         await stop_cluster(cluster, 1, 2)
-        assert (await restore_replica(cluster.load_config(0), 100, None)).version == 1
+        with pytest.raises(InputError, match="first copy"):
+            await restore_replica(cluster.load_config(0), 100, None)
+        await restore_copy(cluster)
         async with run_task(serve_https(Replica(cluster.load_config(0)))):
             await cluster.start_replicas(1, 2)
             await assert_continues_history(cluster, expected)
+
+
+async def test_restored_survivor_that_missed_its_removal_names_the_remedy(tmp_path):
+    async with run_consortium(tmp_path, "a", 5) as (cluster, operator):
+        expected, name = await commit_version(cluster), cluster.replicas[0].config.name
+        await cluster.stop_replicas(0)
+        await remove_replica(operator, name)
+        record = cluster.replicas[1].config.configuration.signed
+        await stop_cluster(cluster, 1, 2, 3, 4)
+        await restore_replica(cluster.load_config(0), 100, None)
+        survivor = Replica(cluster.load_config(0))
+        async with run_task(serve_https(survivor)):
+            survivor.config.configuration.adopt_record(record)
+            await wait_until(lambda: "`fedspectra restore`" in survivor.describe_unreadiness())
+            await wait_until(lambda: survivor.config.configuration.saved_sequence == 2)
+        await restore_copy(cluster)
+        await cluster.start_replicas(1, 2, 3, 4)
+        await assert_continues_history(cluster, expected)
 
 
 @pytest.mark.parametrize("is_complete", [False, True])
@@ -58,9 +85,7 @@ async def test_copy_of_a_removed_survivor_is_restored(tmp_path, is_complete):
         await stop_cluster(cluster, 1, 2, 3, 4)
         with pytest.raises(InputError, match="first copy"):
             await restore_replica(cluster.load_config(0), 100, None)
-        ignore = shutil.ignore_patterns("client.sock*")
-        shutil.copytree(config.data_directory, cluster.get_data_directory(1), ignore=ignore)
-        assert (await restore_replica(cluster.load_config(1), 100, None)).version == 1
+        await restore_copy(cluster)
         async with run_task(serve_https(Replica(cluster.load_config(0)))):
             await cluster.start_replicas(1, 2, 3, 4)
             await remove_replica(operator, config.name)

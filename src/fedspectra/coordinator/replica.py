@@ -98,6 +98,12 @@ class Replica:
     def describe_unreadiness(self) -> str:
         """Return why `is_ready` is false."""
         if exclusion := self.config.describe_exclusion():
+            if self.member.is_founder and not self.is_caught_up:
+                return (
+                    f"{exclusion}. If its restore stays pending, stop every replica, move etcd/ "
+                    f"out of those that joined it, copy {self.config.data_directory} to a current "
+                    "replica's data directory, and run `fedspectra restore` there"
+                )
             return exclusion
         if self.member.has_quota_alarm:
             return f"{self.config.name}: {QUOTA_REASON}"

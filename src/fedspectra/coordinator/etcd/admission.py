@@ -68,6 +68,8 @@ class MemberAdmission:
     def __init__(self, config: ReplicaConfig, storage: MemberStorage, peers: PeerClient) -> None:
         self.is_active = False
         """Whether etcd runs, or may start without a further check."""
+        self.is_founder = False
+        """Whether `restore` wrote the member's data, as of the latest start decision."""
         self.failures = FailureRecord()
         self.failed_run_count = 0
         """Runs of etcd that have ended, for any reason, since the member was last verified."""
@@ -103,6 +105,7 @@ class MemberAdmission:
         if time.monotonic() - self._exited_at > DAMAGE_RETRY_INTERVAL:
             self.failures = self.failures._replace(damage_report_count=0)
         data = await asyncio.to_thread(self._storage.read_data)
+        self.is_founder = data.state.is_founder
         decision, statuses = await self._decide_start(data)
         if (state := complete_restored_state(data, statuses.values())) != data.state:
             await asyncio.to_thread(self._storage.write_state, state)

@@ -73,6 +73,11 @@ class EtcdMember:
         """Whether `gateway` is enabled. Requests still fail while there is no quorum."""
         return self._ready.is_set()
 
+    @property
+    def is_founder(self) -> bool:
+        """Whether the member's restore was unconfirmed at the latest start decision."""
+        return self._storage_opened.is_set() and self._admission.is_founder
+
     async def wait_until_ready(self) -> None:
         """Return once the member has caught up and its state is verified."""
         await self._ready.wait()

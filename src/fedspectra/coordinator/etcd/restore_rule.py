@@ -26,10 +26,10 @@ from fedspectra.protocol.configuration import Configuration
 def can_found_restore(name: str, configuration: Configuration) -> bool:
     """Return whether the change in progress permits a restore on the replica `name`.
 
-    The others can complete its removal without it, which would strand the members that had joined.
+    A removal or move can complete without it. Any client may then deliver the configuration that
+    excludes it, before the other members have copied its data.
     """
-    change = configuration.change
-    return not (change and (change.action, change.name) == ("remove-replica", name))
+    return name != configuration.leaving_name
 
 
 def create_restored_state(
