@@ -13,8 +13,8 @@ from fedspectra.client.averaging import VersionAverager
 from fedspectra.client.downloads import Download, KnownVersion, VersionClient
 from fedspectra.client.outbox import Outbox, OutboxRecord
 from fedspectra.protocol.base import ClientId, compute_digest
-from fedspectra.protocol.errors import StorageError, unwrap_exception_group
-from fedspectra.protocol.tensors import NETWORK_PREFIX
+from fedspectra.protocol.errors import ProtocolError, StorageError, unwrap_exception_group
+from fedspectra.protocol.tensors import NETWORK_PREFIX, Tensors, decode_tensors, get_encoded_length
 from fedspectra.protocol.update import ModelVersion, Update
 from fedspectra.protocol.wire import (
     INSTANCE_HEADER,
@@ -50,6 +50,7 @@ class Participant:
         self._versions = VersionClient(self._transport)
         self._averager = VersionAverager(self._versions) if averages_versions else None
         self._outbox = Outbox(state_directory)
+        self._has_resumed = False
         self.client_id: ClientId = self._transport.kit.name
 
     @property
@@ -109,7 +110,7 @@ class Participant:
                     logger.warning("%s: %s; sending it unsaved", self.client_id, error)
                     await asyncio.to_thread(self._outbox.mark_outdated)
                 download = await self._deliver_update(
-                    record, download.needs_admission, observe_version, _is_untrained(update)
+                    record, download.needs_admission, observe_version, _is_untrained(update.delta)
                 )
 
     async def _wait_for_commit(
@@ -154,7 +155,9 @@ class Participant:
         if record := await asyncio.to_thread(self._outbox.load):
             self._versions.known = KnownVersion.from_signed_header(record.signed_header)
             try:
-                await self._deliver_update(record, True, observe_version)
+                await self._deliver_update(
+                    record, True, observe_version, _has_untrained_delta(record.body)
+                )
             except RejectedError as error:
                 if error.code not in ("invalid", "too_large"):
                     raise
@@ -162,7 +165,9 @@ class Participant:
                 logger.warning("%s: discarding the saved update: %s", self.client_id, error)
         # Only this request makes the replica prove that it is current, which matters because
         # the previous process may have seen a version later than the one in the outbox.
-        return await self._versions.download_version(None, timeout=None)
+        download = await self._versions.download_version(None, timeout=None)
+        self._has_resumed = True
+        return download
 
     def _create_record(self, base: Download, update: Update) -> OutboxRecord:
         body = encode_update(self.client_id, base.model_version.version, update)
@@ -213,6 +218,9 @@ class Participant:
 
     async def _observe_versions(self, observe_version: Observer) -> None:
         await asyncio.sleep(_MIN_POLLED_DELAY)
+        if not self._has_resumed:  # A long poll could return less than the previous process saw.
+            download = await self._versions.download_version(None, timeout=None)
+            observe_version(await self._add_average(download))
         while known := self._versions.known:
             download = await self._versions.download_after_version(known.header.version)
             observe_version(await self._add_average(download))
@@ -222,7 +230,14 @@ class Participant:
         return decode_reply(response.body, Receipt)
 
 
-def _is_untrained(update: Update) -> bool:
-    """Return whether `update` leaves the network unchanged, or without one, every tensor."""
-    network = [tensor for name, tensor in update.delta.items() if name.startswith(NETWORK_PREFIX)]
-    return not any(tensor.any() for tensor in network or update.delta.values())
+def _is_untrained(delta: Tensors) -> bool:
+    """Return whether `delta` leaves the network unchanged, or without one, every tensor."""
+    network = [tensor for name, tensor in delta.items() if name.startswith(NETWORK_PREFIX)]
+    return not any(tensor.any() for tensor in network or delta.values())
+
+
+def _has_untrained_delta(body: bytes) -> bool:
+    try:
+        return _is_untrained(decode_tensors(body[: get_encoded_length(body)]))
+    except ProtocolError:  # The coordinator refuses this body, and `_resume` discards it.
+        return False
