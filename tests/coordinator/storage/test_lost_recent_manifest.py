@@ -1,27 +1,112 @@
-"""A start needs the manifests within the staleness limit, to count each update once."""
-
-import asyncio
+"""A manifest that no replica has delays no start, and each update still counts at most once."""
 
 import pytest
+from msgspec.structs import replace
 
-from tests.coordinator.cluster import run_cluster
-from tests.polling import wait_until
-
-
-@pytest.mark.xfail(
-    reason="lost_recent_manifest_blocks_start: the chain loads no version without it",
-    raises=AssertionError,
-    strict=True,
+from fedspectra.protocol.wire import (
+    MODEL_LENGTH_HEADER,
+    RejectedError,
+    VersionNotice,
+    decode_message,
 )
-async def test_recent_manifest_that_no_replica_has_delays_no_start(tmp_path, caplog):
+from tests.coordinator.cluster import run_cluster
+from tests.coordinator.restore.steps import open_operator
+
+BANKS = {"a": 98, "b": 1, "c": 1}
+OPTIONS = {"round_deadline": 0.0}
+
+
+async def restart_without_manifests(cluster, *versions):
+    headers = [await cluster.replicas[0].read_header(version) for version in versions]
+    await cluster.stop_replicas(0)
+    for header in headers:
+        (cluster.get_data_directory(0) / "blobs" / header.manifest_digest).unlink()
+    await cluster.start_replicas(0)
+
+
+async def run_round_with(cluster, base_version, client_id):
+    """Return the receipt of `client_id`, whose update counts beside that of bank a."""
+    receipt = await cluster.submit(client_id, base_version)
+    await cluster.run_round(base_version, "a")
+    return receipt
+
+
+async def get_rejection(cluster, client_id, base_version):
+    with pytest.raises(RejectedError) as caught:
+        await cluster.submit(client_id, base_version)
+    return caught.value.code, caught.value.round
+
+
+@pytest.mark.parametrize("lost_versions", [(2,), (3,), (2, 3)])
+async def test_recent_manifest_that_no_replica_has_delays_no_start(tmp_path, lost_versions):
     async with run_cluster(tmp_path, {"a": 1}) as cluster:
         for version in range(3):
+            expected = (await cluster.run_round(version, "a")).policy
+        await restart_without_manifests(cluster, *lost_versions)
+        assert (await cluster.request("a", "GET", "/v1/versions/3/policy")).status == 200
+        assert (await cluster.run_round(3, "a")).policy == expected
+
+
+@pytest.mark.parametrize("later_round_count", [0, 1, 4])
+async def test_update_of_a_lost_manifest_is_neither_counted_again_nor_called_stale(
+    tmp_path, later_round_count
+):
+    async with run_cluster(tmp_path, BANKS, staleness_limit=2, **OPTIONS) as cluster:
+        await run_round_with(cluster, 0, "b")
+        await run_round_with(cluster, 1, "b")
+        latest = 2 + later_round_count
+        for version in range(2, latest):
             await cluster.run_round(version, "a")
-        digest = (await cluster.replicas[0].read_header(2)).manifest_digest
-        await cluster.stop_replicas(0)
-        (cluster.get_data_directory(0) / "blobs" / digest).unlink()
-        start = asyncio.create_task(cluster.start_replicas(0))
-        await wait_until(
-            lambda: start.done() or f"loading a version: blobs/{digest}" in caplog.text
-        )
-        assert not start.cancel()
+        await restart_without_manifests(cluster, 2)
+        await cluster.replicas[0].chain.wait_for_entry("b")
+        assert await get_rejection(cluster, "b", 1) == ("pending", None)
+        assert (await cluster.submit("b", 0)).round == 1
+        assert (await run_round_with(cluster, latest, "b")).round == latest + 1
+
+
+async def test_receipt_in_an_intact_manifest_after_a_lost_one_is_returned(tmp_path):
+    async with run_cluster(tmp_path, BANKS, **OPTIONS) as cluster:
+        await cluster.run_round(0, "a")
+        expected = await cluster.submit("b", 0)
+        await cluster.run_round(1, "a")
+        await run_round_with(cluster, 2, "b")
+        await restart_without_manifests(cluster, 1)
+        assert await cluster.submit("b", 0) == expected
+
+
+async def test_bank_that_waits_for_the_round_of_a_lost_manifest_gets_the_latest_version(tmp_path):
+    async with run_cluster(tmp_path, BANKS, **OPTIONS) as cluster:
+        await run_round_with(cluster, 0, "b")
+        await cluster.run_round(1, "a")
+        await restart_without_manifests(cluster, 1)
+        response = await cluster.request("b", "GET", "/v1/versions/next/bundle?round=1")
+        content = response.body[int(response.headers[MODEL_LENGTH_HEADER]) :]
+        assert decode_message(content, VersionNotice).entry is None
+
+
+@pytest.mark.parametrize(("lost_version", "expected_code"), [(2, "stale"), (3, "pending")])
+async def test_base_before_a_rollback_never_counts_after_a_loss(
+    tmp_path, lost_version, expected_code
+):
+    async with run_cluster(tmp_path, BANKS, **OPTIONS) as cluster:
+        await cluster.run_round(0, "a")
+        await cluster.run_round(1, "a")
+        async with open_operator(cluster) as operator:
+            await operator.roll_back(1)
+        await cluster.run_round(3, "a")
+        await restart_without_manifests(cluster, lost_version)
+        assert await get_rejection(cluster, "c", 2) == (expected_code, None)
+        assert (await cluster.run_round(4, "a")).version == 5
+
+
+async def test_base_before_a_rollback_never_counts_if_the_previous_policy_is_lost(tmp_path):
+    async with run_cluster(tmp_path, BANKS, **OPTIONS) as cluster:
+        policy = (await cluster.run_round(0, "a")).policy
+        async with open_operator(cluster) as operator:
+            await operator.set_policy(
+                replace(policy, rounds=replace(policy.rounds, staleness_limit=8))
+            )
+            await operator.roll_back(0)
+        await restart_without_manifests(cluster, 2)
+        assert await get_rejection(cluster, "c", 2) == ("pending", None)
+        assert (await cluster.run_round(3, "a")).policy.rounds.staleness_limit == 8

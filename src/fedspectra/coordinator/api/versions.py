@@ -92,7 +92,8 @@ async def get_bundle(context: ApiContext, request: Request) -> Response:
         entry = await chain.read_entry(version, client_id)
     if entry is None and request.path_parameters["version"] == "next" and "round" in request.query:
         counting_version = chain.find_version_of_round(get_number(request, "round"))
-        entry = await chain.read_entry(counting_version, client_id)
+        with contextlib.suppress(BlobNotFoundError):  # The bank would otherwise wait forever.
+            entry = await chain.read_entry(counting_version, client_id)
     if entry and not request.release:
         entry = entry._replace(content=convert_to_released_entry(entry.content))
     replica.driver.clock.observe_state(replica.state)

@@ -27,7 +27,7 @@ from fedspectra.coordinator.rounds.state import RoundState
 from fedspectra.coordinator.storage.chain import VersionChain
 from fedspectra.coordinator.storage.disk import create_segment_name
 from fedspectra.coordinator.storage.metadata import MetadataStore, StateView
-from fedspectra.coordinator.storage.replication import ReplicatedStore
+from fedspectra.coordinator.storage.replication import BlobNotFoundError, ReplicatedStore
 from fedspectra.protocol.base import ClientId
 from fedspectra.protocol.errors import StorageError, UnavailableError
 from fedspectra.protocol.wire import Receipt, RejectedError
@@ -206,6 +206,11 @@ class Acceptor:
         is_skipped_by_restore = self._chain.find_header_digest(key.base_version) is None
         if decision is Admission.RECORD and is_skipped_by_restore:
             return Admission.REJECT_STALE
+        is_base_unknown = key.base_version < self._chain.min_known_base_version
+        if decision is Admission.RECORD and is_base_unknown:
+            return _create_lost_manifest_error(key)
+        if decision is Admission.REJECT_STALE and (is_base_unknown or self._store.disk.lost_names):
+            return Admission.SEARCH_HISTORY  # A lost manifest may have superseded `entry`.
         return decision
 
     async def _get_consistent_view(self) -> StateView:
@@ -328,7 +333,10 @@ class Acceptor:
             await self._metadata.append_record(basis := view, batch)
 
     async def _search_history(self, key: UpdateKey) -> Receipt:
-        counted = await self._chain.find_counted_update(key.client_id, key.base_version)
+        try:
+            counted = await self._chain.find_counted_update(key.client_id, key.base_version)
+        except BlobNotFoundError as error:
+            raise _create_lost_manifest_error(key) from error
         answer = admission.answer_retry(counted, key) if counted else await self._reject_stale(key)
         if isinstance(answer, RejectedError):
             raise answer
@@ -349,3 +357,12 @@ class Acceptor:
             f"{self._chain.latest.min_base_version}, or a later update of "
             f"{key.client_id} has counted. Train on the latest version.",
         )
+
+
+def _create_lost_manifest_error(key: UpdateKey) -> RejectedError:
+    """Return a refusal that is not final, because `stale` would say that `key` never counted."""
+    return RejectedError(
+        "pending",
+        f"no replica has a manifest that may have counted the update of {key.client_id} on base "
+        f"version {key.base_version}. Train on the latest version, and send the result.",
+    )

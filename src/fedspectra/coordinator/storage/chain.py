@@ -102,6 +102,8 @@ class VersionChain:
         """Covers at least the versions in which an update that is not yet stale can count."""
         self.unread_version_count = 0
         """`entries` covers all but this many of the oldest versions."""
+        self.min_known_base_version = 0
+        """A lost manifest may have counted or excluded an update on an earlier base."""
         self.entries_extended = Signal()
         self.advanced = Signal()
         self._rounds = array("q")
@@ -118,17 +120,17 @@ class VersionChain:
         header_content, model, (policy, latest_entries) = await asyncio.gather(
             self._store.read_blob(head.header_digest),
             self._store.read_blob(head.header.model_digest),
-            self._read_outline(head.header),
+            self._read_latest_outline(head.header),
         )
         entries: dict[ClientId, Entry] = {}
         limit = policy.rounds.staleness_limit
         if self.versions and limit > self.latest.policy.rounds.staleness_limit:
             # Otherwise an update that counted before `entries` begins could count again.
             for version in self.versions[max(len(self.versions) + len(links) - limit - 1, 0) :]:
-                entries |= (await self._read_outline(await self.read_header(version)))[1]
+                entries |= await self._read_recent_entries(await self.read_header(version))
         for link in links[-limit - 1 : -1]:
             header = decode_message(await self._store.read_blob(link.header_digest), VersionHeader)
-            entries |= (await self._read_outline(header))[1]
+            entries |= await self._read_recent_entries(header)
         punctual_clients = frozenset(
             client_id
             for client_id, entry in latest_entries.items()
@@ -226,7 +228,7 @@ class VersionChain:
         header = await self.read_header(version)
         if header.policy_digest == self.latest.header.policy_digest:
             return self.latest.policy
-        return (await self._read_outline(header))[0]
+        return await self._read_header_policy(header)
 
     async def find_bank_policy(self, digest: Digest) -> bytes | None:
         """Return the content that a header's `policy_digest` names. No blob has it."""
@@ -249,7 +251,10 @@ class VersionChain:
     async def find_counted_update(
         self, client_id: ClientId, base_version: int
     ) -> CountedUpdate | None:
-        """Search the only rounds that can have accepted an update on `base_version`."""
+        """Search the only rounds that can have accepted an update on `base_version`.
+
+        Raise `BlobNotFoundError` if the answer depends on a lost manifest.
+        """
         index = bisect.bisect_right(self.versions, base_version)
         if index == 0:
             return None
@@ -259,10 +264,18 @@ class VersionChain:
         for _ in range(min(limit + 1, len(self._rounds) - index)):
             end = bisect.bisect_right(self._rounds, self._rounds[end - 1])
             end = min(end + 1, len(self._rounds))
+        loss = None
         for version in self.versions[index:end]:
-            entry = await self.read_entry(version, client_id)
-            if entry and entry.update.base_version >= base_version:
-                return entry.update if entry.update.base_version == base_version else None
+            try:
+                entry = await self.read_entry(version, client_id)
+            except BlobNotFoundError as error:
+                entry, loss = None, error
+            if entry and entry.update.base_version == base_version:
+                return entry.update
+            if entry and entry.update.base_version > base_version:
+                break
+        if loss:
+            raise loss
         return None
 
     async def _find_max_staleness_limit(self, first_index: int) -> int:
@@ -289,7 +302,12 @@ class VersionChain:
             links = [Link(self.versions[-1], self._rounds[-1], end_digest), *links]
         for parent, link in itertools.pairwise(links[-limit - 2 :]):
             if link.round == parent.round:
-                previous, policy = [await self._read_link_policy(each) for each in (parent, link)]
+                try:
+                    previous = await self._read_link_policy(parent)
+                    policy = await self._read_link_policy(link)
+                except BlobNotFoundError:
+                    self._record_lost_manifest(link.version)
+                    continue
                 if policy == previous:
                     minimum, rollback_version = max(minimum, link.version), link.version
                 else:
@@ -298,7 +316,42 @@ class VersionChain:
 
     async def _read_link_policy(self, link: Link) -> Policy:
         header = decode_message(await self._store.read_blob(link.header_digest), VersionHeader)
-        return (await self._read_outline(header))[0]
+        return await self._read_header_policy(header)
+
+    async def _read_header_policy(self, header: VersionHeader) -> Policy:
+        """Return the policy of `header`. A training round keeps that of its parent version."""
+        while True:
+            try:
+                return (await self._read_outline(header))[0]
+            except BlobNotFoundError:
+                if header.origin != "training" or header.parent_header_digest is None:
+                    raise
+                content = await self._store.read_blob(header.parent_header_digest)
+                parent = decode_message(content, VersionHeader)
+                if parent.policy_digest != header.policy_digest:
+                    raise
+                header = parent
+
+    async def _read_latest_outline(
+        self, header: VersionHeader
+    ) -> tuple[Policy, dict[ClientId, Entry]]:
+        """Like `_read_outline`, but return no entries if only an ancestor has the policy."""
+        try:
+            return await self._read_outline(header)
+        except BlobNotFoundError:
+            self._record_lost_manifest(header.version)
+            return await self._read_header_policy(header), {}
+
+    async def _read_recent_entries(self, header: VersionHeader) -> dict[ClientId, Entry]:
+        """Return the entries of `header`, or none if its manifest is lost."""
+        try:
+            return (await self._read_outline(header))[1]
+        except BlobNotFoundError:  # Recovery reports the loss.
+            self._record_lost_manifest(header.version)
+            return {}
+
+    def _record_lost_manifest(self, version: int) -> None:
+        self.min_known_base_version = max(self.min_known_base_version, version)
 
     async def _read_new_links(self, head: Head) -> list[Link]:
         """Return the versions after the chain's end up to `head`, oldest first."""
