@@ -6,8 +6,9 @@ from types import SimpleNamespace
 import msgspec
 
 from fedspectra.coordinator import health
+from tests.coordinator.cluster import run_cluster
 from tests.operator.test_changes_beside_failures import run_task
-from tests.polling import TIMEOUT
+from tests.polling import TIMEOUT, wait_until
 
 
 async def test_replica_with_a_slow_disk_announces_that_it_has_become_ready(monkeypatch):
@@ -20,9 +21,23 @@ async def test_replica_with_a_slow_disk_announces_that_it_has_become_ready(monke
         return {}
 
     metadata = SimpleNamespace(exchange_heartbeats=exchange_heartbeats)
-    load = SimpleNamespace(is_disk_bound=lambda: True)
+    load = SimpleNamespace(is_disk_bound=lambda: True, links={})
     monitor = health.HealthMonitor("a", None, metadata, lambda: health.Heartbeat(is_ready, 0), load)
     async with run_task(monitor._exchange_heartbeats()), asyncio.timeout(TIMEOUT):
         assert not await sent.get()
         is_ready = True
         assert await sent.get()
+
+
+async def test_replica_with_a_slow_disk_reads_the_heartbeat_of_a_peer_that_has_become_ready(
+    tmp_path, monkeypatch
+):
+    async with run_cluster(tmp_path, {"a": 1}, 3) as cluster:
+        await cluster.stop_replicas(2)
+        monitor, name = cluster.replicas[0].health, cluster.addresses[2].name
+        await wait_until(lambda: not monitor.is_healthy(name))
+        monkeypatch.setattr(health, "_DISK_BOUND_HEARTBEAT_INTERVAL", 100 * TIMEOUT)
+        monkeypatch.setattr(monitor, "_is_excluded", lambda: False)
+        monkeypatch.setattr(monitor.load, "is_disk_bound", lambda: True)
+        await cluster.start_replicas(2)
+        await wait_until(lambda: monitor.is_healthy(name))

@@ -23,8 +23,6 @@ _DISK_BOUND_HEARTBEAT_INTERVAL = 30.0
 """etcd answers no peer while it waits for a slow disk, so each write may cost it its leader."""
 _PROMPT_COMMIT_LATENCY = 0.6
 _MIN_OUTAGE_DURATION = 2.0
-_OUTAGE_RECOVERY_TIME = 30.0
-"""Seconds after an outage in which the replica may still learn of the commits that it missed."""
 
 
 class Heartbeat(Message, frozen=True):
@@ -55,8 +53,9 @@ class HealthMonitor:
         self._create_heartbeat = create_heartbeat
         self._revisions: dict[str, int] = {}
         self._missed_counts: dict[str, int] = {}
+        self._ready_peers: set[str] = set()
         self._confirmed_heartbeat_sent_at = -float("inf")
-        self._outage_started_at = self._outage_ended_at = -float("inf")
+        self._last_contact_at = self._outage_started_at = self._outage_ended_at = -float("inf")
 
     @property
     def _replica_names(self) -> list[str]:
@@ -91,16 +90,16 @@ class HealthMonitor:
         latency = time.monotonic() - self._confirmed_heartbeat_sent_at
         return latency < _PROMPT_COMMIT_LATENCY and not self.load.is_disk_bound()
 
-    def get_max_commit_age(self) -> float:
-        """Return how many seconds ago a commit that this replica sees now can have happened.
+    def get_max_commit_age(self, observed_at: float) -> float:
+        """Return the maximum age in seconds of a commit that the view lacked at `observed_at`.
 
-        That is 0 unless its heartbeats are unconfirmed, or were recently.
+        That is 0 unless an outage is in progress, or has ended since then. The heartbeat that ends
+        an outage also brings the view up to date.
         """
         now = time.monotonic()
-        if now - self._outage_ended_at < _OUTAGE_RECOVERY_TIME:
+        if observed_at <= self._outage_ended_at:
             return now - self._outage_started_at
-        silence = now - self._confirmed_heartbeat_sent_at
-        return silence if silence > _MIN_OUTAGE_DURATION else 0.0
+        return now - self._last_contact_at if self._is_in_outage() else 0.0
 
     def rank_replicas(self) -> list[str]:
         """Return the replicas in the order in which they take on the aggregation."""
@@ -134,26 +133,47 @@ class HealthMonitor:
                 self._revisions[name] = item.revision
                 self.heartbeats[name] = msgspec.json.decode(item.content, type=Heartbeat)
                 self.releases[name] = item.release or FIRST_RELEASE
-            self._record_outage()
+            self._record_contact()
             self.has_majority, self._confirmed_heartbeat_sent_at = True, started_at
             await asyncio.sleep(max(started_at + _HEARTBEAT_INTERVAL - time.monotonic(), 0.05))
             due = started_at + _DISK_BOUND_HEARTBEAT_INTERVAL
-            while self.load.is_disk_bound() and not self._is_excluded() and time.monotonic() < due:
+            while self._is_delayed_by_disks() and time.monotonic() < due:
                 if not heartbeat.can_aggregate and self._create_heartbeat().can_aggregate:
                     break  # The peers and the operator's commands wait for this change.
+                if self._record_ready_peers():
+                    break  # Only an exchange reads that peer's new heartbeat.
                 await asyncio.sleep(_HEARTBEAT_INTERVAL)
 
-    def _record_outage(self) -> None:
-        """Record the time since the previous confirmed heartbeat, if it is an outage."""
-        now, confirmed_at = time.monotonic(), self._confirmed_heartbeat_sent_at
-        if _MIN_OUTAGE_DURATION < now - confirmed_at < float("inf"):
-            self._outage_started_at = now - self.get_max_commit_age()
-            self._outage_ended_at = now
+    def _is_delayed_by_disks(self) -> bool:
+        return self.load.is_disk_bound() and not self._is_excluded()
+
+    def _record_ready_peers(self) -> bool:
+        """Return whether a peer that is not healthy has announced readiness since the last call."""
+        names = {
+            name
+            for name, link in self.load.links.items()
+            if link.report and link.report.has_announced_readiness and not self.is_healthy(name)
+        }
+        new_names, self._ready_peers = names - self._ready_peers, names
+        return bool(new_names)
+
+    def _is_in_outage(self) -> bool:
+        return time.monotonic() - self._last_contact_at > _MIN_OUTAGE_DURATION
+
+    def _record_contact(self) -> None:
+        """Record a confirmed heartbeat, and the outage that it ends."""
+        now = time.monotonic()
+        if self._is_in_outage() and self._last_contact_at > -float("inf"):
+            self._outage_started_at, self._outage_ended_at = self._last_contact_at, now
+        self._last_contact_at = now
 
     async def _track_majority(self) -> None:
         success_count, missed_count, excluded_count = 0, 0.0, 0
         while True:
             await asyncio.sleep(_HEARTBEAT_INTERVAL)
+            # A heartbeat that slow disks delay begins no outage: the watch delivers each commit.
+            if self._is_delayed_by_disks() and not self._is_in_outage():
+                self._last_contact_at = time.monotonic()
             if self._metadata.success_count > success_count:
                 success_count, missed_count, excluded_count = self._metadata.success_count, 0, 0
                 continue

@@ -269,6 +269,7 @@ class Replica:
             is_aggregating=self.driver.is_aggregating,
             duplicate_clients=self.duplicates.list_clients(),
             has_failing_disk=self._has_failing_disk(),
+            has_announced_readiness=self.health.is_healthy(self.config.name),
         )
 
     def _has_failing_disk(self) -> bool:

@@ -62,6 +62,8 @@ class LoadReport(Message, frozen=True, kw_only=True):
     duplicate_clients: tuple[ClientId, ...]
     has_failing_disk: bool = False
     """Whether a write has recently failed. Release 0.2 does not report it."""
+    has_announced_readiness: bool = False
+    """Whether its latest confirmed heartbeat has `can_aggregate`. Release 0.2 omits this too."""
 
 
 class PeerLink:

@@ -12,13 +12,13 @@ from fedspectra.coordinator.storage.chain import VersionChain
 class RoundClock:
     """Times are in seconds from the round's start."""
 
-    def __init__(self, chain: VersionChain, get_max_commit_age: Callable[[], float]) -> None:
+    def __init__(self, chain: VersionChain, get_max_commit_age: Callable[[float], float]) -> None:
         self.arrivals = Arrivals(0.0, 0.0)
         self.sealed_at: float | None = None
         self._round: int | None = None
         self._chain = chain
         self._get_max_commit_age = get_max_commit_age
-        self._starts_at = 0.0
+        self._starts_at = self._observed_at = 0.0
         self._unobserved_time = 0.0
         self._update_count = 0
 
@@ -37,11 +37,12 @@ class RoundClock:
             # can then shift one round's start, within the interval.
             commit_age = max(time.time() - state.head.header.committed_at, 0.0)
             if self._round is not None:
-                commit_age = min(commit_age, self._get_max_commit_age())
+                commit_age = min(commit_age, self._get_max_commit_age(self._observed_at))
             delay = max(state.head.start_delay - commit_age, 0.0)
             self._unobserved_time = max(commit_age - state.head.start_delay, 0.0)
             self._round, self._starts_at = state.round, time.monotonic() + delay
             self.arrivals, self.sealed_at, self._update_count = Arrivals(0.0, 0.0), None, 0
+        self._observed_at = time.monotonic()
         if self.get_elapsed() < 0 and state.version in self._chain.versions[-1:]:
             # A new policy can have shortened the interval since the round's start was set.
             interval = self._chain.latest.policy.rounds.round_interval
