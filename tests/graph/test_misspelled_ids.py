@@ -7,6 +7,7 @@ import pytest
 from fedspectra.graph.store import GraphStore
 from fedspectra.protocol.errors import InputError
 from fedspectra.tables import BankSource
+from fedspectra.tables.routing import encode_bank_codes
 
 NUMBERS = np.where(np.arange(2000) < 220, 1_000_000, 10_000_000) + np.arange(2000) * 4001
 PADDED_IDS = pl.Series(NUMBERS).cast(pl.String).str.zfill(8)
@@ -66,3 +67,31 @@ def test_loose_matching_joins_the_sub_account_00(tmp_path, part_count, separator
     graph = ingest_ids(tmp_path, parts, endpoints, ids[:1], id_matching="loose")
     assert graph.node_count == 2
     assert graph.labels.tolist() == [1, -1]
+
+
+@pytest.mark.parametrize(
+    ("number", "suffix"), [(10_166, ".000"), (10**15 + 166, ",00"), (10**19 + 166, ".00")]
+)
+@pytest.mark.parametrize("matching", [None, "loose"])
+def test_other_decimal_ids_are_refused_or_matched_loosely(tmp_path, number, suffix, matching):
+    ids = pl.Series([str(number + index) for index in range(10)])
+    if matching:
+        assert ingest_ids(tmp_path, [ids], ids + suffix, id_matching=matching).node_count == 10
+    else:
+        with pytest.raises(InputError, match="another spelling"):
+            ingest_ids(tmp_path, [ids], ids + suffix)
+
+
+@pytest.mark.parametrize("row_count", [1, 4])
+def test_small_part_without_leading_zeros_is_refused(tmp_path, row_count):
+    with pytest.raises(InputError, match="another spelling"):
+        ingest_ids(tmp_path, [PADDED_IDS], NUMBERS[:row_count])
+
+
+def test_small_part_with_one_foreign_lookalike_is_read(tmp_path):
+    assert ingest_ids(tmp_path, [PADDED_IDS], NUMBERS[[0, -1]]).transfer_count == 2
+
+
+def test_bank_code_with_a_decimal_comma_equals_its_integer():
+    indices, codes = encode_bank_codes(pl.Series(["12,0", "12", "12,00"]))
+    assert {codes[index] for index in indices} == {"12"}

@@ -71,3 +71,8 @@ def test_categories_that_mark_no_deletion_are_read(read_values, name, values):
 def test_deletions_are_refused_beside_unknown_letters(read_values, letters):
     with pytest.raises(InputError, match="marks a deletion"):
         read_values("operation", [*letters])
+
+
+@pytest.mark.parametrize("name", ["op", "change_type"])
+def test_categorical_option_declares_a_feature_under_a_change_data_name(read_values, name):
+    assert len(read_values(name, [*"ABCD"], categorical=(name,))) == 4

@@ -61,6 +61,8 @@ class Converter:
             self._features = None
             self.number_columns = select_feature_columns(header, self.roles.values(), options)
         used = {*map(normalize_name, [*options.ignore, *self.roles.values()])}
+        if "src" not in self.roles and options.features != ():
+            used |= {*map(normalize_name, options.categorical)}
         find_check = partial(find_deletion_check, is_labels_table=options.features == ())
         self._marker_checks = {
             name: check

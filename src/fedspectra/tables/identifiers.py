@@ -20,7 +20,9 @@ _EXACT_SCIENTIFIC = r"^-?([1-9]\.\d+E\d+|\d\.\d{16,}e\+\d+|0E-\d\d?)$"
 _PLACEHOLDER_REFERENCE = (
     r"(?i)^(not[ _-]?(provided|available|applicable)|non?[ _-]?ref|unknown|none|null|0+)$"
 )
-_SUB_ACCOUNT = r"^\d+\.0*[1-9]\d*$"
+_UNGROUPED_DECIMAL = r"^-?[1-9]\d{3,}(\.000|,0+)$"
+"""After four digits, the zeros are no group of thousands."""
+_SUB_ACCOUNT = r"^\d+[.,]0*[1-9]\d*$"
 _COMMA, _POINT = b",."
 
 
@@ -54,6 +56,8 @@ def apply_id_matching(ids: pl.Series, context: FileContext) -> pl.Series:
     if context.options.id_matching != "loose" or ids.dtype != pl.String:
         return ids
     text = ids.str.replace(rf"^(-?\d+){ZERO_FRACTION}$", "${1}")
+    if ids.str.contains(_UNGROUPED_DECIMAL).any():
+        text = ids.str.replace(r"^(-?\d+)[.,]0+$", "${1}")
     if not text.equals(ids) and _has_sub_accounts(ids, context):
         text = ids
     text = text.str.to_uppercase().str.replace_all(r"(^-)|[\W_]", "${1}")

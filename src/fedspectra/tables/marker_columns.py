@@ -99,9 +99,9 @@ def _reject_deletions_among_operations(
     text: pl.Series, accounts: pl.DataFrame, context: FileContext
 ) -> None:
     """Refuse deletions, unless the column is a feature that has such a value as a category."""
-    name, options = normalize_name(text.name), context.options
+    name = normalize_name(text.name)
     is_deletion = _match_values(text, f"{_DELETION_WORDS}|{_SPELLED_DELETION}")
-    if not is_deletion.any() or name in map(normalize_name, options.categorical):
+    if not is_deletion.any():
         return
     values = [*map(normalize_value, text.unique().drop_nulls())]
 

@@ -35,7 +35,8 @@ def convert_channels(values: pl.Series, channel_values: Mapping[str, str]) -> pl
 def encode_bank_codes(values: pl.Series) -> tuple[NDArray[np.uint32], list[str]]:
     """Return an index for each of `values`, and the normalized codes ("" if empty) it indexes."""
     indices, texts = _index_bank_texts(values)
-    return indices, [normalize_bank_code(code or "") for code in expand_scientific_ids(texts)]
+    codes = expand_scientific_ids(texts).str.replace(r"^(\d+),00?$", "${1}")
+    return indices, [normalize_bank_code(code or "") for code in codes]
 
 
 def _index_bank_texts(values: pl.Series) -> tuple[NDArray[np.uint32], pl.Series]:

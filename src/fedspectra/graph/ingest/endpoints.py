@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 from fedspectra.graph.ingest.builder import SnapshotBuilder
 from fedspectra.graph.ingest.problems import EndpointError
 from fedspectra.tables.conversion import CASH_PREFIX
-from fedspectra.tables.keys import ZERO_FRACTION, compute_node_keys
+from fedspectra.tables.keys import compute_node_keys
 from fedspectra.tables.routing import canonicalize_qualified_ids
 from fedspectra.tables.row_kinds import MIN_NEGATIVE_SHARE, STATEMENT_ADVICE
 from fedspectra.tables.table import Table
@@ -42,6 +42,10 @@ class EndpointChecker:
                     f"{origin}: the {role} column is empty. Map another with --column."
                 )
             self._check_spelling(transfers.select(role), origin, role, _MIN_ROW_COUNT)
+        # A part can be too small for `_MIN_ROW_COUNT`, but some endpoint must be an account.
+        if not any(self._find_accounts(sample[role]).any() for role in ("src", "dst")):
+            for role in ("src", "dst"):
+                self._check_spelling(transfers.select(role), origin, role, 1)
         # A later, small part can consist of refunds.
         if self._is_first() and "amount" in sample.columns and not self._options.negative_amounts:
             count = np.count_nonzero(sample["amount"].to_numpy() < 0)
@@ -149,6 +153,6 @@ def _list_spellings(text: str, templates: Sequence[str]) -> list[str]:
         characters = iter(bare.zfill(sum(map(str.isalnum, template))))
         filled = [next(characters) if slot.isalnum() else slot for slot in template]
         spellings.append("".join([*filled, *characters]))
-    if integer := re.fullmatch(rf"(-?\d+){ZERO_FRACTION}", text):
+    if integer := re.fullmatch(r"(-?\d+)[.,]0+", text):
         spellings += _list_spellings(integer[1], templates)
     return [change(spelling) for spelling in spellings for change in (str.upper, str.lower)]
