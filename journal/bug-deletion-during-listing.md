@@ -8,5 +8,5 @@
   so counted as rewritten, not as expired.
 - **Fix.** A directory with such an entry is listed again, up to three listings in all. Omitting the entry would be cheaper, but a renamed
   part would then be missing under both names.
-- **Cost.** A directory that holds a dangling link is listed three times per poll. Deletions during all three listings still cause the full read.
+- **Cost.** A directory with a dangling link was listed three times per poll, until [the next fix](bug-partition-expiry-during-listing.md). Deletions during all three listings still cause the full read.
 - **Test.** `tests/graph/test_deletion_during_listing.py`. Its first two tests fail without the fix.

@@ -1,5 +1,9 @@
 """A part file that is deleted or renamed between the directory's listing and its `stat`."""
 
+import shutil
+from pathlib import Path
+from unittest.mock import Mock
+
 from fedspectra.graph.ingest.table_reader import TableReader
 from fedspectra.tables import listing
 from tests.graph.banks import describe_graph
@@ -56,3 +60,43 @@ def test_dangling_link_is_still_reported(bank):
 
     [problem] = bank.store.read_problems()
     assert "link.parquet: not a regular file" in problem.message
+
+
+def create_partitions(root):
+    """Return the directories of two days, each with three parts."""
+    directories = [root / f"day={day}" for day in (1, 2)]
+    for directory in directories:
+        directory.mkdir()
+        for index in range(3):
+            (directory / f"part-{index}.csv").write_text("src,dst\n")
+    return directories
+
+
+def list_paths(root):
+    return [Path(part.name) for part in listing.list_parts(root)]
+
+
+def test_partition_that_is_deleted_during_a_listing_is_omitted_whole(tmp_path, monkeypatch):
+    oldest, newest = create_partitions(tmp_path)
+    (oldest / "part-1.csv").unlink()  # `rm -r` deletes in directory order.
+    run_before_stat(monkeypatch, newest / "part-0.csv", lambda: shutil.rmtree(oldest))
+
+    assert list_paths(tmp_path) == sorted(newest.iterdir())
+
+
+def test_partition_that_is_moved_away_during_a_listing_is_omitted(tmp_path, monkeypatch):
+    (root := tmp_path / "table").mkdir()
+    kept, moved = create_partitions(root)
+    run_before_stat(monkeypatch, kept / "part-0.csv", lambda: moved.rename(tmp_path / "archive"))
+
+    assert list_paths(root) == sorted(kept.iterdir())
+
+
+def test_dangling_link_causes_no_further_listing(tmp_path, monkeypatch):
+    create_partitions(tmp_path)
+    (tmp_path / "link.csv").symlink_to("absent")
+    list_directory = Mock(wraps=listing._list_directory)
+    monkeypatch.setattr(listing, "_list_directory", list_directory)
+
+    assert tmp_path / "link.csv" in list_paths(tmp_path)
+    assert list_directory.call_count == 1

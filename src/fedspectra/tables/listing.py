@@ -1,5 +1,6 @@
 """Lists a table's part files."""
 
+import contextlib
 import os
 import re
 import stat
@@ -40,7 +41,6 @@ _UNSUPPORTED_TABLE_NAME = re.compile(
 _UUID = re.compile(r"[0-9a-f]{8}(-?[0-9a-f]{4}){3}-?[0-9a-f]{12}")
 _URL = re.compile(r"(?:^|/)([a-z][a-z0-9]+):/(.*)")
 _MAX_LISTING_ATTEMPTS = 3
-"""An entry that is no regular file, such as a dangling link, remains in every listing."""
 
 
 def list_parts(location: Location, *, may_be_empty: bool = False) -> list[Part]:
@@ -76,15 +76,27 @@ def is_ignored_name(name: str) -> bool:
 
 
 def _list_stable_directory(directory: Path) -> list[Part]:
-    """Return the parts in `directory`, listed again if an entry was deleted before its `stat`.
+    """Return the parts in `directory`, listed again if a deletion overlapped the listing.
 
-    Such an entry would count as a rewritten part, for which an ingest reads all files again.
+    An expiry would otherwise look like a correction, for which an ingest reads all files again.
     """
-    for _ in range(_MAX_LISTING_ATTEMPTS):
-        parts = _list_directory(directory)
-        if all(part.size >= 0 for part in parts):
-            break
-    return parts
+    for _ in range(_MAX_LISTING_ATTEMPTS - 1):
+        with contextlib.suppress(FileNotFoundError):
+            if not _has_deleted_part(parts := _list_directory(directory)):
+                return parts
+    return _list_directory(directory)
+
+
+def _has_deleted_part(parts: list[Part]) -> bool:
+    """Return whether one of `parts` was deleted before its `stat`, or a partition's first after it.
+
+    `rm -r` deletes in directory order, so a listing can have the first part and lack later ones.
+    """
+    first_parts = {part.partition: part for part in reversed(parts)}.values()
+    unreadable_parts = [part for part in parts if part.size < 0]
+    return any(part.path.is_file() for part in unreadable_parts) or not all(
+        os.path.lexists(part.path) for part in (*first_parts, *unreadable_parts)
+    )
 
 
 def _list_directory(directory: Path) -> list[Part]:

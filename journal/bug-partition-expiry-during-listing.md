@@ -1,0 +1,13 @@
+# Deleting the oldest partition during a listing read the whole window again
+
+`core9/partition_expiry_during_listing`, found by a model testing the core. The rest of
+[bug-deletion-during-listing.md](bug-deletion-during-listing.md).
+
+- **Symptom.** With the deletion timed to the listing, `rm -r day=OLDEST` caused a full read in 2 to 3 of 12 slides, and a flat directory with a
+  dangling link in 8. Moving the partition away failed 3 of 12 ingests. No answer was wrong.
+- **Cause.** `rm -r` deletes in directory order, so a listing could have a partition's first part and lack later ones. A dangling link
+  used up the repetitions. A vanished subdirectory raised an error.
+- **Fix.** A listing is also repeated if a subdirectory has vanished, or if the first part of a partition no longer exists at its end.
+  An entry that exists but is no regular file causes no repetition.
+- **Cost.** One `lstat` per partition and poll. A deletion out of order that outlasts a listing looks like a correction, and still causes the full read.
+- **Test.** The last three of `tests/graph/test_deletion_during_listing.py`.
