@@ -8,6 +8,9 @@
 - **Cause.** `rm -r` deletes in directory order, so a listing could have a partition's first part and lack later ones. A dangling link
   used up the repetitions. A vanished subdirectory raised an error.
 - **Fix.** A listing is also repeated if a subdirectory has vanished, or if the first part of a partition no longer exists at its end.
-  An entry that exists but is no regular file causes no repetition.
-- **Cost.** One `lstat` per partition and poll. A deletion out of order that outlasts a listing looks like a correction, and still causes the full read.
-- **Test.** The last three of `tests/graph/test_deletion_during_listing.py`.
+  An entry that exists but is no regular file causes no repetition. Each repetition waits 0.25 s: without that, a slow deletion overlapped
+  all three listings in 1 of 12 slides.
+- **Cost.** One `lstat` per partition and poll.
+- **Open.** If `rm -r` stalls for a whole listing, the files equal those of a correction, which reads every part again: 1 of 12 slides on
+  an overloaded machine. Waiting before each correction is left to try.
+- **Test.** The last four of `tests/graph/test_deletion_during_listing.py`; the last is expected to fail.

@@ -4,6 +4,9 @@ import shutil
 from pathlib import Path
 from unittest.mock import Mock
 
+import pytest
+
+from fedspectra.graph.ingest import plan
 from fedspectra.graph.ingest.table_reader import TableReader
 from fedspectra.tables import listing
 from tests.graph.banks import describe_graph
@@ -100,3 +103,31 @@ def test_dangling_link_causes_no_further_listing(tmp_path, monkeypatch):
 
     assert tmp_path / "link.csv" in list_paths(tmp_path)
     assert list_directory.call_count == 1
+
+
+@pytest.mark.xfail(
+    reason="core9/partition_expiry_during_listing: an unfinished `rm -r` equals a correction",
+    raises=AssertionError,
+    strict=True,
+)
+def test_unordered_expiry_that_outlasts_a_listing_reads_no_part_again(bank, monkeypatch):
+    first_path, second_path, *_ = [bank.add_transfers(300) for _ in range(4)]
+    bank.ingest()
+    read_names, add_parts, list_table = [], TableReader.add_parts, plan.list_table
+
+    def record_parts(reader, *arguments):
+        read_names.extend(part.name for part in reader._change.added_files)
+        return add_parts(reader, *arguments)
+
+    def finish_deletion_after_listing(source, table):
+        parts = list_table(source, table)
+        if table == "transfers":
+            first_path.unlink(missing_ok=True)
+        return parts
+
+    monkeypatch.setattr(TableReader, "add_parts", record_parts)
+    monkeypatch.setattr(plan, "list_table", finish_deletion_after_listing)
+    second_path.unlink()
+    bank.ingest()
+
+    assert read_names == []

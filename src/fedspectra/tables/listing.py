@@ -4,6 +4,7 @@ import contextlib
 import os
 import re
 import stat
+import time
 from collections.abc import Iterator
 from functools import lru_cache
 from pathlib import Path
@@ -41,6 +42,8 @@ _UNSUPPORTED_TABLE_NAME = re.compile(
 _UUID = re.compile(r"[0-9a-f]{8}(-?[0-9a-f]{4}){3}-?[0-9a-f]{12}")
 _URL = re.compile(r"(?:^|/)([a-z][a-z0-9]+):/(.*)")
 _MAX_LISTING_ATTEMPTS = 3
+_LISTING_RETRY_DELAY = 0.25
+"""Seconds in which a deletion of several files can finish."""
 
 
 def list_parts(location: Location, *, may_be_empty: bool = False) -> list[Part]:
@@ -84,6 +87,7 @@ def _list_stable_directory(directory: Path) -> list[Part]:
         with contextlib.suppress(FileNotFoundError):
             if not _has_deleted_part(parts := _list_directory(directory)):
                 return parts
+        time.sleep(_LISTING_RETRY_DELAY)
     return _list_directory(directory)
 
 
