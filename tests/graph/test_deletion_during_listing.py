@@ -111,7 +111,9 @@ def test_dangling_link_causes_no_further_listing(tmp_path, monkeypatch):
     strict=True,
 )
 def test_unordered_expiry_that_outlasts_a_listing_reads_no_part_again(bank, monkeypatch):
-    first_path, second_path, *_ = [bank.add_transfers(300) for _ in range(4)]
+    for _ in range(4):
+        bank.add_transfers(300)
+    first_path, second_path, *_ = sorted(bank.source.transfers.iterdir())
     bank.ingest()
     read_names, add_parts, list_table = [], TableReader.add_parts, plan.list_table
 
