@@ -6,6 +6,7 @@ from types import SimpleNamespace
 import msgspec
 
 from fedspectra.coordinator import health
+from fedspectra.coordinator.load.slowness import SlownessTracker
 from tests.coordinator.cluster import run_cluster
 from tests.operator.test_changes_beside_failures import run_task
 from tests.polling import TIMEOUT, wait_until
@@ -32,6 +33,8 @@ async def test_replica_with_a_slow_disk_announces_that_it_has_become_ready(monke
 async def test_replica_with_a_slow_disk_reads_the_heartbeat_of_a_peer_that_has_become_ready(
     tmp_path, monkeypatch
 ):
+    # A replica that is slow on a busy machine is not healthy, for up to 20 minutes.
+    monkeypatch.setattr(SlownessTracker, "_find_cause", lambda *_: None)
     async with run_cluster(tmp_path, {"a": 1}, 3) as cluster:
         await cluster.stop_replicas(2)
         monitor, name = cluster.replicas[0].health, cluster.addresses[2].name

@@ -72,6 +72,17 @@ def test_newest_export_wins_with_fewer_shards(files):
     assert labels[2] == 1
 
 
+def test_export_with_fewer_shards_is_refused_if_it_equals_a_compaction(files):
+    for day, (label, shard_count) in enumerate([(1, 8), (0, 8), (1, 1)]):
+        rows = create_export(label)
+        write_shards(files, day, [rows[index::shard_count] for index in range(shard_count)])
+        delete_parts(files, f"labels-{day - 2}-*")
+        if day < 2:
+            assert files.ingest_labels()[2] == label
+    with pytest.raises(InputError, match=r"labels-2-0\.csv: .*labels-1-0\.csv has replaced"):
+        files.ingest_labels()
+
+
 def test_small_shard_wins_in_a_later_poll(files):
     for day, label in enumerate([1, 0]):
         rows = create_export(label)

@@ -60,7 +60,10 @@ async def test_restored_survivor_that_missed_its_removal_names_the_remedy(tmp_pa
         expected, name = await commit_version(cluster), cluster.replicas[0].config.name
         await cluster.stop_replicas(0)
         await remove_replica(operator, name)
-        record = cluster.replicas[1].config.configuration.signed
+        # `remove_replica` returns as soon as any replica has the final configuration.
+        store = cluster.replicas[1].config.configuration
+        await wait_until(lambda: store.current.sequence == 2)
+        record = store.signed
         await stop_cluster(cluster, 1, 2, 3, 4)
         await restore_replica(cluster.load_config(0), 100, None)
         survivor = Replica(cluster.load_config(0))

@@ -65,6 +65,7 @@ def test_categories_that_mark_no_deletion_are_read(read_values, name, values):
 
 @pytest.mark.xfail(
     reason="bank7/deletions_beside_other_operations: the letters equal a feature's codes",
+    raises=pytest.fail.Exception,
     strict=True,
 )
 @pytest.mark.parametrize("letters", ["IDX", "UDX", "AMD"])

@@ -1,5 +1,7 @@
 """Two histories of the same kits whose data has the same cluster id, and no history id."""
 
+import asyncio
+import contextlib
 import dataclasses
 import shutil
 
@@ -8,6 +10,7 @@ from msgspec.structs import replace
 
 from fedspectra.coordinator.etcd import admission, root_header
 from fedspectra.coordinator.etcd.decisions import Wait, decide_start
+from fedspectra.coordinator.etcd.gateway import EtcdUnavailableError
 from fedspectra.coordinator.etcd.restore_rule import create_restored_state, has_later_data
 from fedspectra.coordinator.etcd.root_header import record_root_digest
 from fedspectra.coordinator.etcd.start_rule import DEFAULT_CLUSTER_TOKEN
@@ -20,16 +23,26 @@ from tests.coordinator.etcd.test_small_quorums import (
     create_data,
     create_status,
 )
+from tests.polling import TIMEOUT
 
 IGNORE_SOCKET = shutil.ignore_patterns("client.sock*")
+
+
+async def commit_database(gateway):
+    """etcd commits its database before a defragmentation, and otherwise only periodically."""
+    async with asyncio.timeout(TIMEOUT):
+        while True:
+            with contextlib.suppress(EtcdUnavailableError):  # A busy disk exceeds its timeout.
+                await gateway.call("maintenance/defragment", {})
+                return
+            await asyncio.sleep(0.1)
 
 
 async def run_history(cluster, name, version_count):
     """Leave the only replica's data in the directory `name`, in the format of release 0.2."""
     for version in range(version_count):
         await cluster.run_round(version, "a")
-    # etcd commits its database before a defragmentation, and otherwise only periodically.
-    await cluster.replicas[0].member.gateway.call("maintenance/defragment", {})
+    await commit_database(cluster.replicas[0].member.gateway)
     await cluster.stop_replicas(0)
     (cluster.load_config(0).kit_directory / "started").unlink()
     directory = cluster.get_data_directory(0).rename(cluster.directory / name)
