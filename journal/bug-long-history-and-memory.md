@@ -1,6 +1,7 @@
 # Slow rounds with a long history, and rising memory
 
-K26 and K36, each seen once by a model running benchmarks. **No fix was made, and both are open.**
+K26 and K36, each seen once by a model running benchmarks. This page has the first attempts.
+[The handshake queue](bug-connection-burst.md) and [the attribution of the memory](bug-replica-memory-growth.md) came later.
 
 ## K26: rounds of 63 s with a year of versions
 
