@@ -27,3 +27,9 @@ every second part ends each run of silence. So each slice's rows in the period a
 counts. On two seeds, a lost shard measured 1.15 to 1.21 unchanged, 0.45 to 0.5 half restored and 0 restored. Lost accounts measured 0.3 to 0.35
 when restored, so some of their penalty remains; shares that vary with the hour have the same effect. It needs a day of healthy rows before the
 incident; the case without is a strict xfail. Test: `test_trust_follows_the_restored_share_of_silent_slices`.
+
+**Last.** For a drop that only reconciliation showed, and a lost shard without a day of earlier rows, the bank stores the distinct sampled rows
+of the period when the incident closes. The rows that it gains later, over those that the incident's rate implies, are the correction. Moved parts
+and copies gain none. That xfail now passes. Parts that are replaced before the incident closes, or before a loss of the stream's state, do not
+count, and any distinct rows count, whether true or not. Weak faults stay open. Cost: one read of the sample per closed drop and per later change
+of earlier rows, and a field of the stream log. Test: `tests/signature/stream/test_refills.py`, in process with given reconciliation scores.

@@ -9,3 +9,7 @@ Suspected by a model testing the detector; reproduced in process only. A regress
   the pairs of future-dated rows are then tested only when due.
 - **Cost.** One pass over the sampled timestamps per fit.
 - **Test.** `test_scheduled_payments_that_are_not_pending_at_the_fit_are_no_incident`; only the case of three days failed before.
+
+**Later: a window that is sorted by time.** Its executed scheduled payments show only as hours with far more new pairs than the median hour.
+Future-dated rows at those hours of the day are now tested for new pairs only when due. That also delays future-dated phantoms at the hour of a
+payroll. Scheduled payments that are spread over the day, or that no window has had, are still flagged. The sorted case of three days now passes.

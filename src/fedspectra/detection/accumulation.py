@@ -13,12 +13,15 @@ from fedspectra.detection.reconciliation.statistics import RECONCILIATION_SOURCE
 from fedspectra.detection.source_changes import ROW_SOURCES, create_substitute_interval
 from fedspectra.detection.state import BankState
 from fedspectra.detection.statistics import SOURCES, STATISTICS
-from fedspectra.protocol.evidence import STREAM_SOURCE, Evidence, Interval, Score
+from fedspectra.protocol.evidence import SLOT_SECONDS, STREAM_SOURCE, Evidence, Interval, Score
+from fedspectra.protocol.totals import DAY_SECONDS
 
 MIN_DIP_TRUST = 0.25
 """The lowest trust without an incident."""
 SUPPORT_LIMIT = 0.5
 """The lowest factor by which supporting statistics scale trust, and the other thresholds."""
+MAX_DATED_SLOT_LENGTH = 4
+"""With dates only, a faulty slot counts for at most this many slots of the consortium's time."""
 
 
 @dataclass(frozen=True)
@@ -29,6 +32,8 @@ class RoundContext:
     threshold_factor: float = 1.0
     common_modes: Mapping[str, float] = field(default_factory=dict)
     """By statistic: the share of any bank's deviation that a common event explains."""
+    time: int = 0
+    """The consortium's clock."""
 
     def get_threshold(self, name: str) -> float:
         """Return the total of statistic `name` that opens an incident."""
@@ -60,8 +65,9 @@ def add_evidence(
             if source in ROW_SOURCES:
                 bank.scored_version = context.version
             add_interval(bank, source, interval, context, other_findings)
-            if is_date_only and source == STREAM_SOURCE:
-                _record_faulty_slot_count(bank)
+            duration = (interval.end_time or 0) - (interval.start_time or 0)
+            if is_date_only and source == STREAM_SOURCE and not duration % DAY_SECONDS:
+                _record_faulty_slot_count(bank, context.time)
             if substitute := create_substitute_interval(bank, source, interval, evidence_by_source):
                 add_interval(bank, *substitute, context, other_findings)
     return counted
@@ -136,8 +142,11 @@ def list_findings(bank: BankState, context: RoundContext) -> list[Finding]:
     return findings
 
 
-def _record_faulty_slot_count(bank: BankState) -> None:
-    """Raise the `faulty_slot_counts` of the open incident to the slots of its stream's alarms."""
+def _record_faulty_slot_count(bank: BankState, now: int) -> None:
+    """Raise the `faulty_slot_counts` of the open incident to the slots of its stream's alarms.
+
+    A slot of dates can be a longer part, which the consortium's time `now` shows.
+    """
     slot_counts = [
         each.slot_count
         for name, each in bank.accumulators.items()
@@ -147,7 +156,12 @@ def _record_faulty_slot_count(bank: BankState) -> None:
         versions = {str(each.opened_version) for each in bank.incidents}
         counts = {key: each for key, each in bank.faulty_slot_counts.items() if key in versions}
         version = str(incident.opened_version)
-        bank.faulty_slot_counts = counts | {version: max(counts.get(version, 0.0), *slot_counts)}
+        slot_count = max(slot_counts)
+        if version not in counts:
+            bank.onset_slot = now / SLOT_SECONDS - slot_count
+        elapsed = min(now / SLOT_SECONDS - bank.onset_slot, MAX_DATED_SLOT_LENGTH * slot_count)
+        slot_count = max(counts.get(version, 0.0), slot_count, elapsed)
+        bank.faulty_slot_counts = counts | {version: slot_count}
 
 
 def _end_recovered_alarms(bank: BankState) -> int | None:

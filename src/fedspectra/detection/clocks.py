@@ -18,6 +18,7 @@ MAX_UNEXPLAINED_LEAD = 86_400
 """A feed that is further ahead than this and two of its longest pauses has jumped."""
 _PAUSE_COUNT, _SETTLED_PAUSE_COUNT = 5, 4
 _JITTER, _OFFSET_STEP = 900, 60
+_MIN_EARLY_DELIVERY_COUNT = 2
 _FAULTY, _HEALTHY = Score(2.0, rate=1.0), Score(-6.0)
 
 
@@ -49,6 +50,11 @@ class FeedClock(Message, frozen=True, kw_only=True, omit_defaults=True):
     """Whether the last delivery's offset differs from the usual one by its jump."""
     last_shift: int = 0
     """While `is_shifted`: that difference."""
+    interrupted_shift: int = 0
+    """While `is_shifted`: the `last_shift` before a further jump back, such as a backfill."""
+    has_partial_shift: bool = False
+    """The feed is ahead after a jump forward, and exports more often than the consortium's time
+    advances. Only its last delivery before each advance shows the whole shift."""
     has_unconfirmed_lead: bool = False
     """The last delivery was implausibly far ahead. `offset` follows only if the next one is too."""
     shift_counted_at: int | None = None
@@ -143,6 +149,13 @@ def _is_shifted(clock: FeedClock, shift: int, pause: int) -> bool:
     and which came `pause` seconds after the previous one."""
     # The first deliveries may all have been late, so their offset is not yet the usual one.
     has_jumped = clock.has_jumped and len(clock.pauses) >= _SETTLED_PAUSE_COUNT
+    if clock.has_jumped and not has_jumped:
+        # An offset that is too low cannot explain a lag, but can leave a lead after the return.
+        max_error = max(INITIAL_PERIOD, -shift / 3)
+        if max(clock.jump, shift) <= -MIN_SHIFT and abs(shift - clock.jump) <= max_error:
+            return True
+        if clock.last_shift < 0 <= clock.jump:
+            return False
     period = median_low(clock.pauses or (0,))
     # The jump that the bank measures includes a pause without a backlog. Forward, a lost long
     # export that is followed by an early one would fit that too.
@@ -160,8 +173,11 @@ def _is_shifted(clock: FeedClock, shift: int, pause: int) -> bool:
         and (abs(clock.last_shift) - abs(shift) >= MIN_SHIFT or (shift < 0 and not clock.jump))
         and any(abs(abs(shift) - each) <= _JITTER for each in (period, min(clock.pauses or (0,))))
     )
-    if has_returned:
+    is_resumed = clock.interrupted_shift and abs(shift - clock.interrupted_shift) <= _JITTER
+    if has_returned and not (is_resumed and not clock.jump):
         return False
+    if clock.has_partial_shift and (clock.is_shifted or _is_explained_by_jump(clock, shift)):
+        return True
     if abs(shift) >= MIN_SHIFT and (clock.is_shifted or is_explained):
         return True
     # The order in which long exports are reported changes `shift` by up to one period.
@@ -177,6 +193,24 @@ def _is_shifted(clock: FeedClock, shift: int, pause: int) -> bool:
     return is_within_period and has_jumped and clock.jump < 0
 
 
+def _has_partial_shift(clock: FeedClock, shift: int, pause: int, early_count: int) -> bool:
+    """Return `FeedClock.has_partial_shift` after a delivery with `shift` and `pause`.
+
+    `early_count` is the larger `early_delivery_count` of those before and after the delivery.
+    """
+    if shift <= 0 or clock.jump < MIN_SHIFT:
+        return False
+    if not clock.has_jumped:
+        return clock.has_partial_shift and (clock.is_shifted or not pause)
+    return (
+        not clock.is_shifted
+        and early_count >= _MIN_EARLY_DELIVERY_COUNT
+        and len(clock.pauses) >= _SETTLED_PAUSE_COUNT
+        and median_low(clock.pauses) > _JITTER
+        and abs(shift - clock.jump) < median_low(clock.pauses)
+    )
+
+
 def _is_implausible_lead(clock: FeedClock, lead: int) -> bool:
     """Return whether `lead` is a jump, although the bank reports none for a part of a few rows."""
     is_settled = len(clock.pauses) >= _SETTLED_PAUSE_COUNT
@@ -186,6 +220,7 @@ def _is_implausible_lead(clock: FeedClock, lead: int) -> bool:
 def align_clock(clock: FeedClock, now: int) -> FeedClock:
     """Return a contributor's `clock`, compared with the time `now` at the end of its round."""
     earlier_pauses, pause = clock.pauses, now - clock.delivered_at
+    early_count = clock.early_delivery_count + (not pause)
     if clock.has_delivered and not pause:
         clock = replace(clock, early_delivery_count=clock.early_delivery_count + 1)
     elif clock.has_delivered:
@@ -201,24 +236,32 @@ def align_clock(clock: FeedClock, now: int) -> FeedClock:
     if clock.offset is None:
         return replace(clock, offset=clock.latest_time - now)
     shift = clock.latest_time - now - clock.offset
+    offset = clock.offset
+    clock = replace(clock, has_partial_shift=_has_partial_shift(clock, shift, pause, early_count))
     if _is_shifted(clock, shift, pause):
+        interrupted_shift = clock.interrupted_shift
+        if clock.is_shifted and clock.has_jumped:
+            is_interrupted = clock.jump < 0 and shift <= -abs(clock.last_shift) - MIN_SHIFT
+            interrupted_shift = (interrupted_shift or clock.last_shift) if is_interrupted else 0
         # The parts of a backfill do not show the export period.
         counted_at = clock.shift_counted_at if clock.is_shifted else clock.reported_at
         return replace(
             clock,
             is_shifted=True,
             last_shift=shift,
+            interrupted_shift=interrupted_shift,
             pauses=earlier_pauses,
             shift_counted_at=counted_at,
         )
     if _is_implausible_lead(clock, shift) and not clock.has_unconfirmed_lead:
         return replace(clock, has_unconfirmed_lead=True)
     # A feed can be late for a while, but not early. Following jitter would let all offsets drift.
-    step = 0 if abs(shift) <= _JITTER else max(shift, -_OFFSET_STEP)
+    step = 0 if abs(shift) <= _JITTER or clock.has_partial_shift else max(shift, -_OFFSET_STEP)
     return replace(
         clock,
         is_shifted=False,
         last_shift=0,
+        interrupted_shift=0,
         has_unconfirmed_lead=False,
-        offset=clock.offset + step,
+        offset=offset + step,
     )

@@ -60,7 +60,9 @@ class Detector:
         self.parent, self._policy = parent, policy
         # Healthy peaks have a heavy tail; journal/stream-detection.md has the measured rates.
         threshold_factor = 1 / math.sqrt(math.sqrt(policy.false_incident_rate))
-        self._context = RoundContext(version, threshold_factor, _compute_common_modes(parent))
+        self._context = RoundContext(
+            version, threshold_factor, _compute_common_modes(parent), parent.time
+        )
         self._signatures = SignatureDetector(parent.banks.values(), threshold_factor)
 
     def decide_contributions(

@@ -163,6 +163,18 @@ def accept_open_incident(
     return (*incidents[:first], *(replace(each, is_accepted=True) for each in incidents[first:]))
 
 
+def reopen_revoked_drop(incidents: Sequence[Incident], data_time: int) -> Sequence[Incident]:
+    """Return `incidents` with the last one open, if it is a drop that a revocation closed at most
+    `MAX_REVOCATION_GAP` before `data_time`.
+
+    A bank's tests keep the level from before a drop only while its incident is open.
+    """
+    last = incidents[-1] if incidents else None
+    if not last or last.kind != "drop" or last.is_accepted or not _is_continued_at(last, data_time):
+        return incidents
+    return (*incidents[:-1], replace(last, closed_version=None, ended_at=None, is_revoked=False))
+
+
 def _is_revoked_without_onset(incident: Incident) -> bool:
     return incident.is_revoked and incident.started_at is None
 

@@ -41,6 +41,8 @@ class BankState(msgspec.Struct, kw_only=True, omit_defaults=True, forbid_unknown
     faulty_slot_counts: dict[str, float] = {}
     """With dates only, by `opened_version`: the slots from an incident's onset to its last faulty
     one. Its times are midnights, and do not give its duration."""
+    onset_slot: float = 0.0
+    """The onset of the last of those incidents, in slots of the consortium's time."""
     last_feed: FeedStatus | None = None
     feed_version: int = 0
     """The last `feed` of an entry with incidents, and its version."""

@@ -41,7 +41,9 @@ def compute_trust(
             ]
             window_seconds = max(bank.data_time - feed.window_start, 1)
             incidents = [
-                _spread_over_dates(each, bank.faulty_slot_counts, window_seconds)
+                _spread_over_dates(
+                    each, bank.faulty_slot_counts, window_seconds, feed.latest_time is None
+                )
                 for each in incidents
             ]
             share = compute_faulty_share(incidents, feed.window_start, bank.data_time)
@@ -52,7 +54,7 @@ def compute_trust(
 
 
 def _spread_over_dates(
-    incident: Incident, slot_counts: Mapping[str, float], window_seconds: int
+    incident: Incident, slot_counts: Mapping[str, float], window_seconds: int, is_date_only: bool
 ) -> Incident:
     """Return a date-only bank's `incident` with its faulty slots spread over its whole dates.
 
@@ -62,9 +64,13 @@ def _spread_over_dates(
     slot_count = slot_counts.get(str(incident.opened_version))
     if slot_count is None or start is None or end is None:
         return incident
-    if (end - start) % DAY_SECONDS:
+    if (end - start) % DAY_SECONDS and not is_date_only:
         return incident  # The incident has times of day.
+    # A score's `age` moves the onset to before the midnight of its date.
+    start += (end - start) % DAY_SECONDS
     seconds = max(SLOT_SECONDS * slot_count, end - start - DAY_SECONDS)
     share = min(seconds / (end - start + DAY_SECONDS), 1)
     share *= window_seconds / (window_seconds + DAY_SECONDS)
-    return replace(incident, ended_at=end + DAY_SECONDS, rate=incident.rate * share)
+    return replace(
+        incident, started_at=start, ended_at=end + DAY_SECONDS, rate=incident.rate * share
+    )

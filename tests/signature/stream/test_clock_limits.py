@@ -37,13 +37,11 @@ def run_among_hourly_exports(directory, shift, onset_hour, hour_count, restart_s
     return bank
 
 
-@mark_open_bug("Forward shift among slower exports: the offset follows it in steps")
 def test_forward_shift_of_short_exports_among_hourly_ones_is_a_time_shift(tmp_path):
     bank = run_among_hourly_exports(tmp_path, 3600, onset_hour=5, hour_count=9)
     assert ("time_shift", True) in bank.describe_incidents()
 
 
-@mark_open_bug("Shift in a new consortium: the offset is not yet known to be the usual one")
 def test_shift_in_the_first_hours_of_an_hourly_consortium_is_a_time_shift(tmp_path):
     bank = run_among_hourly_exports(tmp_path, -7200, onset_hour=1, hour_count=7)
     assert ("time_shift", True) in bank.describe_incidents()
@@ -58,13 +56,7 @@ def run_export(bank, step_count, shift=0):
     return bank.entry
 
 
-def list_trigger_cases(reason):
-    return [False, pytest.param(True, marks=mark_open_bug(reason))]
-
-
-@pytest.mark.parametrize(
-    "has_backfill", list_trigger_cases("Shift of one period: ends on a backfill")
-)
+@pytest.mark.parametrize("has_backfill", [False, True])
 def test_shift_of_one_export_period_outlasts_a_backfill(tmp_path, has_backfill):
     bank = RunningBank(tmp_path, history_days=2, rows_per_slot=60, step_count=12 * 14)
     for hour in range(11):
@@ -81,10 +73,7 @@ def test_shift_of_one_export_period_outlasts_a_lost_stream_state(tmp_path):
     assert bank.describe_incidents() == [("time_shift", True)]
 
 
-@pytest.mark.parametrize(
-    "backlog_count",
-    [1, pytest.param(2, marks=mark_open_bug("Forward jump that spans the last export periods"))],
-)
+@pytest.mark.parametrize("backlog_count", [1, 2])
 def test_forward_shift_after_backlogs_of_its_size_is_a_time_shift(tmp_path, backlog_count):
     bank = RunningBank(tmp_path, history_days=2, rows_per_slot=60)
     bank.run_steps(8)
@@ -100,3 +89,42 @@ def test_shift_back_by_an_hour_at_hourly_exports_is_a_time_shift(tmp_path):
     for hour in range(12):
         run_export(bank, 12, -3600 * (hour >= 6))
     assert ("time_shift", True) in bank.describe_incidents()
+
+
+@pytest.mark.parametrize(
+    ("shift", "onset_hour", "step_count"), [(3600, 5, 1), (3600, 5.75, 3), (-7200, 1, 3)]
+)
+def test_shift_among_hourly_exports_is_one_incident_that_ends_with_it(
+    tmp_path, shift, onset_hour, step_count
+):
+    bank = RunningBank(tmp_path, history_days=2, rows_per_slot=30, step_count=12 * 12)
+    for step in range(step_count, 12 * 12 + 1, step_count):
+        rows = pl.concat(bank.get_rows(step - age) for age in reversed(range(step_count)))
+        is_shifted = onset_hour < step / 12 <= onset_hour + 4
+        bank.append_part(f"part-{step}", rows.with_columns(TIME + shift * is_shifted))
+        bank.run_round()
+        if step % 12 == 0:
+            bank.step = step
+            bank.run_round()
+        if step / 12 == onset_hour + 4:
+            assert bank.describe_incidents()[-1] == ("time_shift", True)
+    # The gap of a jump forward can be a `drop` until the shift has counted.
+    assert bank.describe_incidents() in (
+        [("time_shift", False)],
+        [("drop", False), ("time_shift", False)],
+    )
+
+
+def test_second_file_before_a_lasting_delay_of_one_period_is_no_incident(tmp_path):
+    bank = RunningBank(tmp_path, history_days=2, rows_per_slot=60, step_count=12 * 12)
+    for _ in range(5):
+        run_export(bank, 12)
+    rows = pl.concat(bank.get_rows(step) for step in range(61, 73))
+    parts = [rows.gather_every(2), rows.gather_every(2, offset=1)]
+    parts += [pl.concat(map(bank.get_rows, range(s, s + 12))) for s in range(73, 133, 12)]
+    for part in parts:
+        bank.step += 12
+        bank.run_round()
+        bank.append_part(f"part-{bank.step}", part)
+        bank.run_round()
+    assert "time_shift" not in dict(bank.describe_incidents())

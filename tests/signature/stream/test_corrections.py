@@ -127,11 +127,6 @@ def test_lost_shard_is_not_corrected_by_the_expiry_of_the_earlier_rows(tmp_path)
     assert entry.feed.corrections == () and entry.trust < 0.95
 
 
-@pytest.mark.xfail(
-    reason="detection/replaced_parts_keep_minimum_trust: no earlier rows give the usual shares",
-    raises=AssertionError,
-    strict=True,
-)
 def test_trust_returns_with_the_true_rows_of_a_lost_shard_without_earlier_rows(tmp_path):
     bank = lose_shard_and_history(tmp_path)
     replace_parts(bank, FAULTY_STEPS)

@@ -1,10 +1,14 @@
 """With dates only, trust follows the faulty rows, although an incident's times are midnights."""
 
+import numpy as np
 import polars as pl
 import pytest
 
+from fedspectra.protocol.incident import Incident
+from fedspectra.signature.stream.corrections import _estimate_remaining_share
+from fedspectra.signature.stream.summaries import STATISTIC_INDICES
 from tests.signature.stream.feeds import HISTORY_END
-from tests.signature.stream.running_bank import DAY, FAULTS, RunningBank
+from tests.signature.stream.running_bank import DAY, FAULTS, RunningBank, sample_share
 from tests.signature.stream.test_corrections import FAULTY_STEPS, replace_parts, run_fault
 
 
@@ -36,11 +40,6 @@ def write_part(bank, rows):
     bank.write_part(f"part-{bank.step}", rows)
 
 
-@pytest.mark.xfail(
-    reason="Dated parts of 15 minutes: one can count as a single, surging slot",
-    raises=AssertionError,
-    strict=True,
-)
 def test_fault_in_parts_of_15_minutes_lowers_trust_as_in_parts_of_5(tmp_path):
     bank = RunningBank(tmp_path, has_dates=True)
     for step in range(3, 97, 3):
@@ -49,3 +48,46 @@ def test_fault_in_parts_of_15_minutes_lowers_trust_as_in_parts_of_5(tmp_path):
         bank.append_part(f"part-{step}", FAULTS["amount_scale"](rows) if 6 < step <= 30 else rows)
         bank.run_round()
     assert bank.describe_incidents() == [("amount_scale", False)] and bank.entry.trust < 0.85
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_noise_of_two_dates_is_no_remaining_fault(seed):
+    name = "reversed_pairs"
+    incident = Incident(
+        kind="swapped", rate=1.0, evidence={name: 4.0}, first_snapshot=1, opened_version=1
+    )
+    deviations = np.random.default_rng(seed).normal(size=(576, len(STATISTIC_INDICES)))
+    assert _estimate_remaining_share(incident, deviations, [name], is_date_only=True) == 0
+    deviations[100:108] += 4
+    assert _estimate_remaining_share(incident, deviations, [name], is_date_only=True) > 0.8
+
+
+def test_lost_shard_within_one_date_lowers_trust(tmp_path):
+    bank = run_fault(tmp_path, lambda rows: rows.filter(pl.col("src") % 4 > 0), has_dates=True)
+    (incident,) = (entry := bank.run_steps(20)[-1]).incidents
+    assert not incident.is_open and incident.started_at % DAY and entry.trust < 0.97
+
+
+def test_rewritten_amounts_of_an_earlier_date_do_not_move_the_lookback(tmp_path):
+    bank = RunningBank(tmp_path, has_dates=True, rows_per_slot=60)
+    bank.run_steps(2)
+    index = bank.stream._monitor._reader.index
+    learned_count = index._learned_count
+    path = bank.parts / f"day-{HISTORY_END // DAY - 1}.parquet"
+    rows = pl.read_parquet(path)
+    rows.with_columns(pl.col("amount") + 0.01).write_parquet(path)
+    bank.poll()
+    bank.run_steps(8)
+    assert bank.stream._monitor._reader.index is index
+    assert 0 < index._learned_count - learned_count < len(rows) / 10
+    assert bank.describe_incidents() == []
+
+
+def test_long_parts_that_are_single_slots_count_for_their_time(tmp_path):
+    bank = RunningBank(tmp_path, has_dates=True, step_count=132)
+    for step in range(3, 133, 3):
+        rows = sample_share(pl.concat(bank.get_rows(step - age) for age in (2, 1, 0)), 0.35)
+        bank.step = step
+        bank.append_part(f"part-{step}", FAULTS["swapped"](rows) if 6 < step <= 78 else rows)
+        bank.run_round()
+    assert bank.describe_incidents() == [("swapped", False)] and 0.3 < bank.entry.trust < 0.65

@@ -55,23 +55,8 @@ def test_routine_scheduled_payments_to_new_payees_are_no_incident(tmp_path):
     assert bank.describe_incidents() == []
 
 
-@pytest.mark.parametrize(
-    ("day_count", "is_sorted"),
-    [
-        (1, False),
-        (1, True),
-        (3, False),
-        pytest.param(
-            3,
-            True,
-            marks=pytest.mark.xfail(
-                reason="Scheduled payments: a window that is sorted by time does not show them",
-                raises=AssertionError,
-                strict=True,
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("is_sorted", [False, True])
+@pytest.mark.parametrize("day_count", [1, 3])
 def test_scheduled_payments_that_are_not_pending_at_the_fit_are_no_incident(
     tmp_path, day_count, is_sorted
 ):

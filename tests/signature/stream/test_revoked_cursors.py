@@ -30,3 +30,15 @@ def test_alarm_that_is_not_recovering_returns_with_half_of_its_threshold(tmp_pat
     assert bank.run_steps(8, "amount_scale")[-1].flagged
     bank.run_round(revoked_clients=["0"])
     assert not bank.entry.flagged and bank.entry.suspicion == 2
+
+
+@pytest.mark.parametrize("is_fixed", [False, True])
+def test_thinning_is_flagged_after_a_revocation_only_if_it_continues(tmp_path, is_fixed):
+    bank = RunningBank(tmp_path)
+    bank.run_steps(4)
+    assert "thinning" in bank.run_steps(24, "random_drop")[-1].incidents[-1].evidence
+    assert bank.run_steps(3, "healthy" if is_fixed else "random_drop")[-1].flagged
+    bank.run_round(revoked_clients=["0"])
+    entries = bank.run_steps(30, "healthy" if is_fixed else "random_drop")
+    assert all(entry.flagged != is_fixed for entry in entries[0 if is_fixed else 8 :])
+    assert not bank.run_steps(20)[-1].flagged

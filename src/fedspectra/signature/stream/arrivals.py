@@ -222,7 +222,9 @@ class Arrivals(msgspec.Struct, kw_only=True):
         if self._is_jump(gap := float(gaps.max())):
             gap_end = float(passed[gaps.argmax()])
             # Rows with the time of their booking batch leave a gap in every export.
-            if not schedule.has_usual_span():
+            has_recent_gap = self.gap[1] > self.end - (end - self.end)
+            follows_backlogs = schedule.has_shorter_period() and not has_recent_gap
+            if follows_backlogs or not schedule.has_usual_span():
                 self._set_jump(gap, is_new=True)
             self.gap = gap_end - gap, gap_end
         elif self._is_jump(gap := _estimate_start(times) - self.end):

@@ -1,5 +1,6 @@
 """Measures how much of a closed incident's fault is left after the bank has corrected its rows."""
 
+import math
 from collections.abc import Iterable, Sequence
 from itertools import chain
 
@@ -39,7 +40,7 @@ _RUN_SLOT_COUNT = 4
 _HEALTHY_DEVIATION = 0.3
 """Healthy slots have a mean deviation below this."""
 _MIN_FAULTY_DEVIATION = 1.5
-_MAX_REMAINING_SHARE = 0.6
+MAX_REMAINING_SHARE = 0.6
 """Unchanged rows can measure lower than at their arrival, so a larger share is no correction."""
 
 
@@ -53,7 +54,7 @@ def list_correctable_incidents(
         if each.started_at is not None
         and (each.ended_at or 0) >= window_start
         and not each.is_accepted
-        and (_is_measurable(each) or _is_silence(each))
+        and (_is_measurable(each) or is_silent_drop(each))
     ]
     return correctable[-MAX_CORRECTION_COUNT:]
 
@@ -90,12 +91,12 @@ def measure_corrections(
             is_affected = (summaries["end"] >= start) & (summaries["start"] <= end)
         names = [
             *chain(*_MEASURED_NAMES.values()),
-            *(SLICE_GROUPS if _is_silence(incident) else ()),
+            *(SLICE_GROUPS if is_silent_drop(incident) else ()),
         ]
         share = _estimate_remaining_share(
             incident, deviations[is_affected], names, plan.is_date_only
         )
-        if _is_silence(incident):
+        if is_silent_drop(incident):
             is_healthy = find_healthy_slots(summaries["start"], summaries["end"], incidents)
             # A slice is expected only after its first row, and with the rate of healthy slots.
             if np.count_nonzero(is_healthy & (summaries["end"] <= start)) < SLOTS_PER_DAY:
@@ -111,7 +112,7 @@ def measure_corrections(
             share = max(share, missing_share / max(incident.rate, 0.01))
         if "clock_offset" in incident.evidence and _has_empty_time(history.rows.times, start, end):
             share = 1.0
-        if share <= _MAX_REMAINING_SHARE:
+        if share <= MAX_REMAINING_SHARE:
             corrections.append(Correction(start, end, round(share, 2)))
     return tuple(corrections)
 
@@ -127,7 +128,7 @@ def _is_measurable(incident: Incident) -> bool:
     return is_clear or incident.kind == "time_shift" or _is_outage(incident)
 
 
-def _is_silence(incident: Incident) -> bool:
+def is_silent_drop(incident: Incident) -> bool:
     """Return whether only silent accounts, shards or banks show the drop of `incident`."""
     is_clear = any(incident.evidence.get(name, 0) >= _MIN_FAULTY_DEVIATION for name in SLICE_GROUPS)
     return incident.kind == "drop" and is_clear and not _is_measurable(incident)
@@ -159,7 +160,11 @@ def _estimate_remaining_share(
             size = min(_RUN_SLOT_COUNT, len(values)) if is_date_only else len(values)
             sums = np.convolve(np.nan_to_num(values, nan=earlier), np.ones(size), "valid")
             mean = sums.max() / size
-            shares.append(max(mean - _HEALTHY_DEVIATION, 0.0) / (earlier - _HEALTHY_DEVIATION))
+            share = max(mean - _HEALTHY_DEVIATION, 0.0) / (earlier - _HEALTHY_DEVIATION)
+            # The expected maximum of `len(sums)` means of standard normal deviations.
+            max_noise = math.sqrt(2 * math.log(len(sums)) / size)
+            is_noise = mean <= _HEALTHY_DEVIATION + max_noise and share <= MAX_REMAINING_SHARE
+            shares.append(0.0 if is_noise else share)
     return float(max(shares, default=not len(deviations)))
 
 

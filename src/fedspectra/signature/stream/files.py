@@ -18,6 +18,7 @@ from fedspectra.protocol.base import compute_digest
 from fedspectra.protocol.errors import StorageError
 from fedspectra.protocol.incident import Incident
 from fedspectra.signature.stream.arrivals import Arrivals
+from fedspectra.signature.stream.refills import DropPeriod
 from fedspectra.signature.stream.reloads import Reload
 from fedspectra.signature.stream.report import StreamReport
 from fedspectra.signature.stream.slots import Clock
@@ -40,6 +41,7 @@ class StreamLog(msgspec.Struct, frozen=True, kw_only=True):
     incidents: tuple[Incident, ...] = ()
     has_changed_rows: bool = False
     """Earlier rows may have changed since the feed's corrections were measured."""
+    drop_periods: tuple[DropPeriod, ...] = ()
     reload: Reload | None = None
     report: StreamReport = StreamReport()
     state: MonitorState | None = None

@@ -31,6 +31,7 @@ from fedspectra.signature.stream.panel import CHANNELS, Panel, list_slice_keys
 from fedspectra.signature.stream.roles import measure_roles
 from fedspectra.signature.stream.rows import Rows
 from fedspectra.signature.stream.sample import Sample
+from fedspectra.signature.stream.scheduled_rows import compute_hours_of_day
 from fedspectra.signature.stream.silence import (
     Silence,
     find_presence,
@@ -73,6 +74,8 @@ class Profile(msgspec.Struct, kw_only=True):
     lacks_direction: bool
     has_scheduled_rows: bool = False
     """Whether the window had at least a slot's worth of rows that were written future-dated."""
+    batch_hours: tuple[int, ...] = ()
+    """Of `find_batch_hours`. Future-dated rows at these hours are not tested for new pairs."""
 
     @classmethod
     def fit(
@@ -184,7 +187,11 @@ class Profile(msgspec.Struct, kw_only=True):
         moments = measure_duplicates(future, surges)
         # Where scheduled payments are routine, the live slots already have their share of them.
         if not self.has_scheduled_rows:
-            moments |= self.novelty.measure_rows(future, self.novelty.split_strata(future), surges)
+            assert future.transfers.timestamp is not None
+            is_tested = ~np.isin(compute_hours_of_day(future.transfers.timestamp), self.batch_hours)
+            is_small, is_large = self.novelty.split_strata(future)
+            strata = is_small & is_tested, is_large & is_tested
+            moments |= self.novelty.measure_rows(future, strata, surges)
         return moments
 
     def forget_gaps(self) -> None:

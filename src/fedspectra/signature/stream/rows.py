@@ -122,6 +122,10 @@ class RowIndex:
         times, is_current = slots.times[is_sampled], slots.is_current[is_sampled]
         is_timed = slots.is_timed[is_sampled]
         is_backfill = is_timed & (times < slots.edges[0] - LATE_SECONDS)
+        is_rewritten = self._saved_counts is not None and not graph.new_row_start
+        if is_rewritten and slots.clock.latest_date and transfers.timestamp is not None:
+            # With dates only, changed rows of an earlier date are in the lookback already.
+            is_backfill = transfers.timestamp < slots.edges[0]
         numbers = self._row_count + np.maximum(np.cumsum(~is_backfill, dtype=np.float64), 1)
         self._row_count = int(numbers[-1])
         nodes = np.column_stack([transfers.src, transfers.dst])
@@ -139,7 +143,6 @@ class RowIndex:
         if self._saved_counts is not None:
             is_repeated = (copy_delays <= SLOT_SECONDS) | has_repeated_id
             # After a rewrite, any row can repeat its former version with another timestamp.
-            is_rewritten = not graph.new_row_start
             is_doubtful = is_repeated & is_timed & (is_rewritten | (times <= slots.edges[0]))
             is_moved = is_doubtful & ~confirm_copies(graph, transfers, is_doubtful, has_repeated_id)
             copy_delays[is_moved], has_repeated_id[is_moved] = np.inf, False

@@ -1,5 +1,7 @@
 """When a bank's export delivers. The timestamps of a history do not show that."""
 
+from statistics import median_high
+
 import msgspec
 import numpy as np
 
@@ -14,6 +16,7 @@ _SLOTS_PER_HOUR = HOUR_SECONDS // SLOT_SECONDS
 _RECURRING_SLOT_COUNTS = range(_SLOTS_PER_HOUR // 2, 12 * _SLOTS_PER_HOUR)
 _RECENT_PART_COUNT = 6
 _SPAN_TOLERANCE = 2
+_EARLIER_DELIVERY_COUNT = 9
 _KEPT_SECONDS = 8 * DAY_SECONDS
 
 
@@ -21,11 +24,15 @@ class ExportSchedule(msgspec.Struct):
     """The slots that the last three deliveries spanned, and the last week's long deliveries."""
 
     slot_counts: tuple[int, ...] = ()
+    earlier_slot_counts: tuple[int, ...] = ()
+    """Those of the `_EARLIER_DELIVERY_COUNT` deliveries before them."""
     pauses: list[tuple[float, int]] = []
     """The start time and the number of slots."""
 
     def record_delivery(self, start: float, end: float) -> None:
         """Add the delivery of the time from `start` to `end`."""
+        earlier = (*self.earlier_slot_counts, *self.slot_counts[:-2])
+        self.earlier_slot_counts = earlier[-_EARLIER_DELIVERY_COUNT:]
         self.slot_counts = (*self.slot_counts[-2:], max(round((end - start) / SLOT_SECONDS), 1))
         self.pauses = [each for each in self.pauses if each[0] > start - _KEPT_SECONDS]
         if self.slot_counts[-1] in _RECURRING_SLOT_COUNTS:
@@ -35,6 +42,14 @@ class ExportSchedule(msgspec.Struct):
         """Return whether the last delivery spanned the export period of those before it."""
         earlier = self.slot_counts[:-1]
         return bool(earlier) and abs(self.slot_counts[-1] - min(earlier)) <= _SPAN_TOLERANCE
+
+    def has_shorter_period(self) -> bool:
+        """Return whether most of `earlier_slot_counts` are under half of the last delivery's span.
+
+        The deliveries in between may then be backlogs, and not the export period.
+        """
+        earlier = self.earlier_slot_counts
+        return bool(earlier) and 2 * median_high(earlier) < self.slot_counts[-1]
 
     def predict_pause(self, time: float) -> int:
         """Return the slots without a delivery that are routine from `time`: an export period of

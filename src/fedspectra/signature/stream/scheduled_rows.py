@@ -2,13 +2,17 @@
 
 import numpy as np
 
+from fedspectra.arrays import BoolArray, Float64Array, Int64Array
 from fedspectra.signature.stream.reader import History
+from fedspectra.signature.stream.rows import Rows
 from fedspectra.signature.stream.slots import HOUR_SECONDS, LATE_SECONDS, is_calendar_time
 
 _MIN_BLOCK_ROW_COUNT = 20
 _MIN_LEAD_SECONDS = 6 * HOUR_SECONDS
 _MAX_SCHEDULED_SHARE = 0.2
 """If more rows lead their neighbors, the order of the rows is not that of their creation."""
+_MIN_NEW_PAIR_EXCESS = 0.1
+_MIN_NEW_PAIR_DEVIATION = 5.0
 
 
 def has_scheduled_rows(history: History, rows_per_slot: float) -> bool:
@@ -27,3 +31,27 @@ def has_scheduled_rows(history: History, rows_per_slot: float) -> bool:
     limits = np.max([medians[:-2], medians[1:-1], medians[2:]], axis=0) + _MIN_LEAD_SECONDS
     count = np.count_nonzero(blocks[1:-1] > limits[:, None])
     return bool(size <= count <= _MAX_SCHEDULED_SHARE * len(times))
+
+
+def find_batch_hours(history: Rows, is_healthy: BoolArray) -> tuple[int, ...]:
+    """Return the hours of the day at which the `is_healthy` rows had a batch of new pairs.
+
+    In a window that is sorted by time, only such a batch shows executed scheduled payments.
+    """
+    is_used = is_healthy & history.has_lookback & history.is_timed
+    if not is_used.any():
+        return ()
+    hours = (history.times[is_used] // HOUR_SECONDS).astype(np.int64)
+    first_hour = hours.min()
+    row_counts = np.bincount(hours - first_hour)
+    new_counts = np.bincount(hours - first_hour, history.is_new_pair[is_used])
+    indices = np.flatnonzero(row_counts)
+    shares = new_counts[indices] / row_counts[indices]
+    max_errors = 0.5 / np.sqrt(row_counts[indices])
+    limits = np.median(shares) + _MIN_NEW_PAIR_EXCESS + _MIN_NEW_PAIR_DEVIATION * max_errors
+    return tuple(np.unique((first_hour + indices[shares > limits]) % 24).tolist())
+
+
+def compute_hours_of_day(times: Float64Array) -> Int64Array:
+    """Return the hour, from 0 to 23, of each of `times`."""
+    return (np.nan_to_num(times) // HOUR_SECONDS % 24).astype(np.int64)

@@ -20,8 +20,9 @@ _MIN_HISTORY_DENSITY = 0.02
 """The last rows of a history are future-dated if they are sparser than this share of its mean."""
 _DATE_RESOLUTION = 1800
 """Midnight is a multiple of this in nearly every time zone."""
-_MIN_DIVIDED_SIZE = 4
-"""Smaller deliveries of dates may be single slots of the busy hours."""
+_MIN_DIVIDED_SIZE, _MIN_INITIAL_DIVIDED_SIZE = 1.5, 2.5
+"""Smaller deliveries of dates are single slots. The second limit applies until `delivery_size`
+covers a day's rows, since it may be the mean of the busy hours."""
 _CALENDAR_RANGE = (1e8, 4e9)
 
 
@@ -97,7 +98,9 @@ def assign_dated_slots(dates: Float64Array, clock: Clock | None, rows_per_slot: 
     if clock and count <= SLOTS_PER_DAY // 2:
         delivery_count += 1
         size *= (len(dates) / rows_per_slot / size) ** (1 / min(delivery_count + 1, SLOTS_PER_DAY))
-        count = min(round(size), len(dates)) if size >= _MIN_DIVIDED_SIZE else 1
+        is_initial = delivery_count * size < SLOTS_PER_DAY
+        min_size = _MIN_INITIAL_DIVIDED_SIZE if is_initial else _MIN_DIVIDED_SIZE
+        count = min(round(size), len(dates)) if size >= min_size else 1
     count = max(count, 1)
     indices = np.arange(len(dates)) * count // len(dates)
     middle_rows = ((np.arange(count) + 0.5) * len(dates) / count).astype(np.intp)

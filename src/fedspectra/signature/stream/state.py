@@ -17,7 +17,7 @@ from fedspectra.signature.stream.page_limit import PageLimit
 from fedspectra.signature.stream.profile import Profile
 from fedspectra.signature.stream.reader import History, ReadPlan, describe_columns
 from fedspectra.signature.stream.schedule import ExportSchedule
-from fedspectra.signature.stream.scheduled_rows import has_scheduled_rows
+from fedspectra.signature.stream.scheduled_rows import find_batch_hours, has_scheduled_rows
 from fedspectra.signature.stream.slots import MAX_SLOT_COUNT, Clock
 from fedspectra.signature.stream.summaries import Summaries, create_summaries, find_healthy_slots
 
@@ -67,6 +67,7 @@ class MonitorState(msgspec.Struct, kw_only=True):
         is_healthy = find_healthy_slots(edges[:-1], edges[1:], incidents)
         profile = Profile.fit(sample, rows, is_healthy, plan.is_date_only)
         profile.has_scheduled_rows = has_scheduled_rows(history, plan.rows_per_slot)
+        profile.batch_hours = find_batch_hours(rows, is_healthy[rows.slot_indices])
         if any(each.is_accepted and each.kind == "duplicate" for each in incidents):
             profile.ceilings = {}
         if any(each.is_accepted and each.kind == "drop" for each in incidents):

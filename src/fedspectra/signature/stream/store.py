@@ -8,11 +8,11 @@ from pathlib import Path
 import numpy as np
 from msgspec.structs import replace
 
-from fedspectra.detection.incidents import get_open_incident
+from fedspectra.detection.incidents import get_open_incident, reopen_revoked_drop
 from fedspectra.graph.version import Graph
 from fedspectra.kernels.threads import use_background_pool
 from fedspectra.protocol.errors import StorageError
-from fedspectra.protocol.evidence import Correction, Cursor, Interval
+from fedspectra.protocol.evidence import MAX_CORRECTION_COUNT, Correction, Cursor, Interval
 from fedspectra.protocol.incident import Incident
 from fedspectra.signature.stream.abstention import find_freeze_time
 from fedspectra.signature.stream.changes import (
@@ -32,6 +32,11 @@ from fedspectra.signature.stream.corrections import (
 from fedspectra.signature.stream.files import LogFiles, StreamLog
 from fedspectra.signature.stream.monitor import StreamMonitor
 from fedspectra.signature.stream.reader import MAX_SAMPLE_ROW_COUNT, describe_columns, probe_times
+from fedspectra.signature.stream.refills import (
+    list_refillable_drops,
+    measure_refills,
+    update_drop_periods,
+)
 from fedspectra.signature.stream.reloads import Reload, find_reload, resume_reload, update_reload
 from fedspectra.signature.stream.report import StreamReport
 from fedspectra.signature.stream.sample import draw_sample
@@ -113,7 +118,7 @@ class StreamStore:
             self._monitor = self._graph = None
             self._write_log(snapshot)
             return _suspend_feed(log.report)
-        incidents = log.report.predict_incidents(log.incidents)
+        incidents = _predict_incidents(log)
         self._prepare_monitor(snapshot, incidents)
         if self._scan or self._monitor is None:
             return self._report_during_scan(snapshot)
@@ -127,6 +132,10 @@ class StreamStore:
         if reload := reload.extend_earlier(log.reload) if reload else log.reload:
             reload = update_reload(reload, snapshot, plan.stride, time)
         intervals = reload.add_scores(intervals, plan.is_date_only) if reload else intervals
+        drops = list_refillable_drops(incidents, window_start)
+        previous = self._get_comparable_graph(snapshot) or snapshot
+        periods = update_drop_periods(log.drop_periods, drops, previous, plan.stride)
+        log = replace(log, drop_periods=periods)
         log, corrections = _update_corrections(log, snapshot, incidents, window_start)
         # The incident's period does not tell when its copies leave the window.
         has_changed_rows = log.has_changed_rows or bool(log.reload and log.reload.is_alarmed)
@@ -147,7 +156,7 @@ class StreamStore:
             state=monitor.state,
         )
         self._write_log(snapshot)
-        incidents = report.predict_incidents(log.incidents)
+        incidents = _predict_incidents(self._log)
         if monitor.state.plan.columns != describe_columns(snapshot):
             monitor.state.profile_expiry = 0
         if monitor.is_fit_due(window_start, incidents):
@@ -307,6 +316,14 @@ class StreamStore:
             return StreamLog()
 
 
+def _predict_incidents(log: StreamLog) -> Sequence[Incident]:
+    """Return the incidents of `log` as the monitor must treat them before its next delivery."""
+    incidents: Sequence[Incident] = log.incidents
+    if log.state and log.state.arrivals:
+        incidents = reopen_revoked_drop(incidents, round(log.state.clock.time))
+    return log.report.predict_incidents(incidents)
+
+
 def _update_corrections(
     log: StreamLog, snapshot: Graph, incidents: Sequence[Incident], window_start: float
 ) -> tuple[StreamLog, tuple[Correction, ...]]:
@@ -319,10 +336,18 @@ def _update_corrections(
     )
     is_open = get_open_incident(incidents) is not None
     corrections = log.report.feed.corrections if log.report.feed else ()
-    if not list_correctable_incidents(incidents, window_start):
+    correctable = list_correctable_incidents(incidents, window_start)
+    drops = list_refillable_drops(incidents, window_start)
+    if not (correctable or drops):
         corrections = ()
     elif has_changed and not is_open:
-        corrections = measure_corrections(snapshot, incidents, window_start)
+        measured = measure_corrections(snapshot, incidents, window_start) if correctable else ()
+        # A period that has begun to expire has lost rows again, so its correction is kept.
+        expiring = {each[:2] for each in log.drop_periods if each.started_at < window_start}
+        kept = [each for each in corrections if (each.started_at, each.ended_at) in expiring]
+        refills = [*measure_refills(snapshot, drops, log.drop_periods), *kept]
+        by_period = {(each.started_at, each.ended_at): each for each in (*refills, *measured)}
+        corrections = tuple(by_period.values())[-MAX_CORRECTION_COUNT:]
     return replace(log, has_changed_rows=has_changed and is_open), corrections
 
 

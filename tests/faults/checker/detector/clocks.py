@@ -19,6 +19,8 @@ class Clock:
     offset: int | None = None
     is_shifted: bool = False
     last_shift: int = 0
+    interrupted_shift: int = 0
+    is_partial: bool = False
     is_waiting: bool = False
     shift_counted_at: int | None = None
 
@@ -78,6 +80,7 @@ class Clock:
 
     def align_offset(self, now: int) -> None:
         earlier_pauses, pause = self.pauses, now - self.delivered_at
+        early_count = self.early_count + (pause == 0)
         if self.has_delivered:
             self.early_count = 0 if pause else self.early_count + 1
         if self.has_delivered and pause > 0:
@@ -91,7 +94,8 @@ class Clock:
             self.offset = self.feed["latest_time"] - now
             return
         shift, jump = self.feed["latest_time"] - now - self.offset, self.feed.get("clock_jump", 0)
-        has_jumped = jump != self.previous_feed.get("clock_jump", 0) and len(self.pauses) >= 4
+        is_changed = jump != self.previous_feed.get("clock_jump", 0)
+        has_jumped = is_changed and len(self.pauses) >= 4
         is_explained = has_jumped and abs(shift - jump) < abs(shift) / 3
         period = statistics.median_low(self.pauses) if self.pauses else 0
         if has_jumped and shift * jump > 0 and (shift < 0 or period <= 900):
@@ -103,8 +107,23 @@ class Clock:
         is_large = abs(shift) >= 2700 and (self.is_shifted or is_explained)
         is_smaller = abs(shift) + 2700 <= abs(self.last_shift) or shift < jump == 0
         distance = min(abs(abs(shift) - each) for each in (period, min(self.pauses, default=0)))
-        if self.is_shifted and not is_kept and is_smaller and distance <= 900:
+        if is_changed:
+            is_frequent = early_count >= 2 and len(self.pauses) >= 4 and period > 900
+            self.is_partial = is_frequent and not self.is_shifted and abs(shift - jump) < period
+        elif pause and not self.is_shifted:
+            self.is_partial = False
+        self.is_partial &= shift > 0 and jump >= 2700
+        is_large |= self.is_partial and (self.is_shifted or abs(shift - jump) < shift / 3)
+        interrupted = self.interrupted_shift
+        is_resumed = jump == 0 and interrupted != 0 and abs(shift - interrupted) <= 900
+        if self.is_shifted and not is_kept and is_smaller and distance <= 900 and not is_resumed:
             is_large = False
+        if is_changed and len(self.pauses) < 4:
+            is_large |= max(jump, shift) <= -2700 and abs(shift - jump) <= max(3600, -shift / 3)
+            is_large &= not (self.is_shifted and self.last_shift < 0 and jump >= 0)
+        if self.is_shifted and is_changed:
+            is_further = jump < 0 and shift + 2700 <= -abs(self.last_shift)
+            self.interrupted_shift = (interrupted or self.last_shift) * is_further
         self.last_shift = shift
         if not self.is_shifted and (is_large or (is_near and is_new)):
             self.shift_counted_at = self.reported_at
@@ -112,9 +131,10 @@ class Clock:
         if self.is_shifted:
             self.pauses = earlier_pauses
             return
+        self.interrupted_shift = 0
         is_far = len(self.pauses) >= 4 and shift > 86_400 + 2 * self.longest_pause
         self.is_waiting = is_far and not self.is_waiting
-        if not self.is_waiting and abs(shift) > 900:
+        if not (self.is_waiting or self.is_partial) and abs(shift) > 900:
             self.offset += max(shift, -60)
 
 

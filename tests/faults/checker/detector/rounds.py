@@ -32,6 +32,7 @@ class Bank(EvidenceRecord):
     last_feed: dict | None = None
     feed_version: int = 0
     faulty_slot_counts: dict[int, float] = field(default_factory=dict)
+    onset_slot: float = 0
     scored_version: int = 0
     accepted_version: int = 0
 
@@ -121,8 +122,10 @@ class Detector:
                         bank.data_time = interval.get("end_time") or bank.data_time
                     bank.add_interval(source, interval, current, findings)
                     feed = entry.get("feed")
-                    if source == "stream" and feed and feed.get("latest_time") is None:
-                        _record_faulty_slots(bank, version)
+                    duration = (interval.get("end_time") or 0) - (interval.get("start_time") or 0)
+                    is_dated = feed and feed.get("latest_time") is None and duration % 86_400 == 0
+                    if source == "stream" and is_dated:
+                        _record_faulty_slots(bank, version, self._time / 300)
                     can_substitute = source in ROW_SOURCES or (
                         source == "daily_reconciliation" and bank.window.delivery == "exports"
                     )
@@ -146,11 +149,18 @@ def _restart_accumulators(bank: Bank) -> dict:
     }
 
 
-def _record_faulty_slots(bank: Bank, version: int) -> None:
-    for name, each in bank.accumulators.items():
-        if STATISTICS[name].source == "stream" and each.is_alarmed and not each.recovery:
-            key = bank.incidents[-1].opened_version or version
-            bank.faulty_slot_counts[key] = max(bank.faulty_slot_counts.get(key, 0), each.slot_count)
+def _record_faulty_slots(bank: Bank, version: int, current_slot: float) -> None:
+    counts = [
+        each.slot_count
+        for name, each in bank.accumulators.items()
+        if STATISTICS[name].source == "stream" and each.is_alarmed and not each.recovery
+    ]
+    if counts:
+        key, count = bank.incidents[-1].opened_version or version, max(counts)
+        if key not in bank.faulty_slot_counts:
+            bank.onset_slot = current_slot - count
+        count = max(count, min(current_slot - bank.onset_slot, 4 * count))
+        bank.faulty_slot_counts[key] = max(bank.faulty_slot_counts.get(key, 0), count)
 
 
 def _create_stand_in(entry: dict, manifest: dict) -> Bank:
@@ -266,11 +276,13 @@ def _compute_trust(bank: Bank, entry: dict, findings: list, unrepaired, settings
         for each in bank.incidents:
             if each.ended_at is not None and not each.is_accepted and each.kind != "stale":
                 seconds = max(each.ended_at - max(each.started_at or each.ended_at, start), 0)
-                is_dated = each.started_at and (each.ended_at - each.started_at) % 86_400 == 0
+                rest = (each.ended_at - (each.started_at or 0)) % 86_400
+                is_dated = each.started_at and (rest == 0 or feed.get("latest_time") is None)
                 if is_dated and each.opened_version in bank.faulty_slot_counts:
-                    span, window = each.ended_at + 86_400 - each.started_at, bank.data_time - start
+                    onset = each.started_at + rest
+                    span, window = each.ended_at + 86_400 - onset, bank.data_time - start
                     faulty = max(300 * bank.faulty_slot_counts[each.opened_version], span - 172_800)
-                    seconds = max(each.ended_at + 86_400 - max(each.started_at, start), 0)
+                    seconds = max(each.ended_at + 86_400 - max(onset, start), 0)
                     seconds *= min(faulty / span, 1) * window / (window + 86_400)
                 shares = {(a, b): share for a, b, share in feed.get("corrections", ())}
                 seconds *= shares.get((each.started_at, each.ended_at), 1)

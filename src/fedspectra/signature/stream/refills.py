@@ -1,0 +1,93 @@
+"""Measures the correction of a drop that no stored row shows, by the rows that its period gains."""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from fedspectra.detection.reconciliation.statistics import RECONCILIATION_SOURCES
+from fedspectra.detection.statistics import STATISTICS
+from fedspectra.graph.version import Graph
+from fedspectra.protocol.evidence import Correction
+from fedspectra.protocol.incident import Incident
+from fedspectra.signature.stream.corrections import (
+    MAX_REMAINING_SHARE,
+    is_silent_drop,
+    list_correctable_incidents,
+)
+from fedspectra.signature.stream.keys import hash_columns
+from fedspectra.signature.stream.sample import draw_sample
+from fedspectra.signature.stream.slots import DAY_SECONDS
+
+
+class DropPeriod(NamedTuple):
+    """A closed drop's times, and its rows in a sample of `stride` when the incident closed."""
+
+    started_at: int
+    ended_at: int
+    stride: int
+    row_count: int
+
+
+def list_refillable_drops(incidents: Sequence[Incident], window_start: float) -> list[Incident]:
+    """Return the closed drops since `window_start` that only reconciliation has shown, or only
+    silent slices with too few earlier rows for their usual shares."""
+    correctable = list_correctable_incidents(incidents, window_start)
+    return [
+        each
+        for each in incidents
+        if each.kind == "drop"
+        and each.started_at is not None
+        and (each.ended_at or 0) >= window_start
+        and not each.is_accepted
+        and (
+            is_silent_drop(each) and each.started_at < window_start + DAY_SECONDS
+            if each in correctable
+            else _has_reconciled_drop(each)
+        )
+    ]
+
+
+def update_drop_periods(
+    periods: Sequence[DropPeriod], drops: Sequence[Incident], graph: Graph, stride: int
+) -> tuple[DropPeriod, ...]:
+    """Return a period for each of `drops`. One that `periods` lack is counted in `graph`."""
+    known = {(each.started_at, each.ended_at): each for each in periods}
+    return tuple(
+        known.get((start, end))
+        or DropPeriod(start, end, stride, _count_distinct_rows(graph, start, end, stride))
+        for start, end in ((each.started_at or 0, each.ended_at or 0) for each in drops)
+    )
+
+
+def measure_refills(
+    graph: Graph, drops: Sequence[Incident], periods: Sequence[DropPeriod]
+) -> list[Correction]:
+    """Return the `drops` whose `periods` have gained most of the rows that their `rate` implies."""
+    corrections = []
+    for drop, (start, end, stride, earlier_count) in zip(drops, periods, strict=True):
+        if not (earlier_count and 0 < drop.rate < 1):
+            continue
+        missing_count = earlier_count * drop.rate / (1 - drop.rate)
+        added_count = _count_distinct_rows(graph, start, end, stride) - earlier_count
+        if (share := max(1 - added_count / missing_count, 0.0)) <= MAX_REMAINING_SHARE:
+            corrections.append(Correction(start, end, round(share, 2)))
+    return corrections
+
+
+def _has_reconciled_drop(incident: Incident) -> bool:
+    """Return whether reconciliation shows `incident`, and none of its evidence shows wrong rows."""
+    statistics = [STATISTICS[name] for name in incident.evidence if name in STATISTICS]
+    return any(each.source in RECONCILIATION_SOURCES for each in statistics) and all(
+        each.kind in ("drop", "stale") for each in statistics
+    )
+
+
+def _count_distinct_rows(graph: Graph, start: int, end: int, stride: int) -> int:
+    """Return the sampled rows with a timestamp in `[start, end)`. Copies count once."""
+    sample = draw_sample(graph, 0, graph.row_count, stride)
+    if (times := sample.transfers.timestamp) is None:
+        return 0
+    rows = sample.transfers.select_rows(sample.has_sampled_pair & (times >= start) & (times < end))
+    endpoint_keys = graph.node_keys[rows.src], graph.node_keys[rows.dst]
+    return len(np.unique(hash_columns(*endpoint_keys, rows.amount, rows.timestamp)))

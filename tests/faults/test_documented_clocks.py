@@ -1,0 +1,36 @@
+"""The checker's clock, written from docs/weighting.md, agrees with the detector's."""
+
+from random import Random
+
+import msgspec
+
+from fedspectra.detection.clocks import align_clock, observe_feed
+from fedspectra.protocol.evidence import FeedStatus, Interval
+from tests.faults.checker.detector.clocks import Clock
+
+JUMPS = (-86_400, -7200, -3600, -1800, 1800, 3600, 7200)
+
+
+def test_shift_and_offset_agree_for_random_jumps_and_periods():
+    seen = set()
+    for seed in range(400):
+        random, clock, model = Random(seed), None, Clock(reported_at=0, delivered_at=0)
+        period, peer_period = random.choice([300, 900, 3600]), random.choice([300, 3600])
+        now = shift = previous_shift = jump = 0
+        for time in range(period, 60 * period, period):
+            if (draw := random.random()) < 0.08:
+                jump = random.choice(JUMPS)
+                previous_shift, shift = shift, shift + jump
+            elif draw < 0.12:
+                jump, shift = random.choice([0, previous_shift - shift]), previous_shift
+            feed = FeedStatus(window_start=0, latest_time=time + shift, clock_jump=jump)
+            clock, _ = observe_feed(clock, feed, True, now, Interval(token="", snapshot=1))
+            model.observe_feed(
+                msgspec.to_builtins(feed), True, now, {"start_time": None, "end_time": None}
+            )
+            now = max(now, (time - period * (random.random() < 0.2)) // peer_period * peer_period)
+            clock = align_clock(clock, now)
+            model.align_offset(now)
+            assert (clock.is_shifted, clock.offset) == (model.is_shifted, model.offset), seed
+            seen.add((clock.has_partial_shift, bool(clock.interrupted_shift)))
+    assert {(True, False), (False, True)} <= seen
