@@ -8,7 +8,7 @@ from fedspectra.detection.clocks import align_clock, observe_feed
 from fedspectra.protocol.evidence import FeedStatus, Interval
 from tests.faults.checker.detector.clocks import Clock
 
-JUMPS = (-86_400, -7200, -3600, -1800, 1800, 3600, 7200)
+JUMPS = (-86_400, -7200, -3600, -1800, 1800, 3600, 7200, 36_000)
 
 
 def test_shift_and_offset_agree_for_random_jumps_and_periods():
@@ -23,11 +23,18 @@ def test_shift_and_offset_agree_for_random_jumps_and_periods():
                 previous_shift, shift = shift, shift + jump
             elif draw < 0.12:
                 jump, shift = random.choice([0, previous_shift - shift]), previous_shift
-            feed = FeedStatus(window_start=0, latest_time=time + shift, clock_jump=jump)
-            clock, _ = observe_feed(clock, feed, True, now, Interval(token="", snapshot=1))
-            model.observe_feed(
+            feed = FeedStatus(
+                window_start=0,
+                latest_time=time + shift,
+                clock_jump=jump,
+                max_pause=76_800 * (seed % 2),
+            )
+            clock, interval = observe_feed(clock, feed, True, now, Interval(token="", snapshot=1))
+            expected = model.observe_feed(
                 msgspec.to_builtins(feed), True, now, {"start_time": None, "end_time": None}
             )
+            deviation = interval.scores["clock_offset"].deviation
+            assert deviation == expected["scores"]["clock_offset"][0], seed
             now = max(now, (time - period * (random.random() < 0.2)) // peer_period * peer_period)
             clock = align_clock(clock, now)
             model.align_offset(now)

@@ -16,6 +16,8 @@ MIN_SHIFT = 2700
 """A smaller change of a feed's offset is jitter of its export job."""
 MAX_UNEXPLAINED_LEAD = 86_400
 """A feed that is further ahead than this and two of its longest pauses has jumped."""
+MIN_NIGHT_SECONDS = 4 * 3600
+"""A shorter jump forward is never taken for the hours in which a bank is closed."""
 _PAUSE_COUNT, _SETTLED_PAUSE_COUNT = 5, 4
 _JITTER, _OFFSET_STEP = 900, 60
 _MIN_EARLY_DELIVERY_COUNT = 2
@@ -55,6 +57,10 @@ class FeedClock(Message, frozen=True, kw_only=True, omit_defaults=True):
     has_partial_shift: bool = False
     """The feed is ahead after a jump forward, and exports more often than the consortium's time
     advances. Only its last delivery before each advance shows the whole shift."""
+    max_pause: int = 0
+    """The bank's last `FeedStatus.max_pause`, if it had one."""
+    has_routine_jump: bool = False
+    """`jump` is a routine pause during which the time mostly stood. Its shift is no evidence."""
     has_unconfirmed_lead: bool = False
     """The last delivery was implausibly far ahead. `offset` follows only if the next one is too."""
     shift_counted_at: int | None = None
@@ -83,10 +89,17 @@ def observe_feed(
         has_jumped=previous.jump != feed.clock_jump,
     )
     pause = now - previous.delivered_at
+    if feed.max_pause is not None:
+        clock = replace(clock, max_pause=feed.max_pause)
+    if clock.has_jumped:
+        is_routine = max(MIN_NIGHT_SECONDS, 2 * pause) <= clock.jump <= previous.max_pause
+        is_faulty = previous.is_shifted and not previous.has_routine_jump
+        clock = replace(clock, has_routine_jump=is_routine and not is_faulty)
     period = median_low(clock.pauses) if len(clock.pauses) > 1 else INITIAL_PERIOD
     if clock.has_delivered:
-        scores = {"feed_age": _HEALTHY, "clock_offset": _FAULTY if clock.is_shifted else _HEALTHY}
-        if clock.is_shifted:
+        is_faulty = clock.is_shifted and not (clock.has_routine_jump or previous.has_routine_jump)
+        scores = {"feed_age": _HEALTHY, "clock_offset": _FAULTY if is_faulty else _HEALTHY}
+        if is_faulty:
             # A backfill delivers any number of parts within one export period, and then returns.
             counted_at = clock.shift_counted_at
             is_due = counted_at is None or now - counted_at >= max(period - SLOT_SECONDS, 1)
@@ -237,6 +250,11 @@ def align_clock(clock: FeedClock, now: int) -> FeedClock:
         return replace(clock, offset=clock.latest_time - now)
     shift = clock.latest_time - now - clock.offset
     offset = clock.offset
+    if clock.is_shifted and clock.has_routine_jump and not clock.has_jumped:
+        # The time has followed the banks that open later, or will not follow them any more.
+        is_final = now - (clock.shift_counted_at or 0) >= MIN_NIGHT_SECONDS
+        if is_final or shift < MIN_SHIFT:
+            clock, offset, shift = replace(clock, is_shifted=False), offset + shift, 0
     clock = replace(clock, has_partial_shift=_has_partial_shift(clock, shift, pause, early_count))
     if _is_shifted(clock, shift, pause):
         interrupted_shift = clock.interrupted_shift

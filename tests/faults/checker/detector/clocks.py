@@ -21,6 +21,8 @@ class Clock:
     last_shift: int = 0
     interrupted_shift: int = 0
     is_partial: bool = False
+    max_pause: int = 0
+    is_routine: bool = False
     is_waiting: bool = False
     shift_counted_at: int | None = None
 
@@ -32,7 +34,12 @@ class Clock:
         self.previous_feed, self.feed, self.reported_at = self.feed, feed, now
         self.has_delivered = has_delivered or feed.get("max_pause") is None
         period = statistics.median_low(self.pauses) if len(self.pauses) >= 2 else 3600
-        if self.has_delivered and self.is_shifted:
+        was_routine, jump = self.is_routine, feed.get("clock_jump", 0)
+        if jump != self.previous_feed.get("clock_jump", 0):
+            is_night = jump >= 14_400 and 2 * pause <= jump <= self.max_pause
+            self.is_routine = is_night and (was_routine or not self.is_shifted)
+        self.max_pause = self.max_pause if feed.get("max_pause") is None else feed["max_pause"]
+        if self.has_delivered and self.is_shifted and not (was_routine or self.is_routine):
             start_time = interval["start_time"]
             start_time = start_time and max(start_time, self.previous_feed.get("latest_time") or 0)
             last = self.shift_counted_at
@@ -95,6 +102,9 @@ class Clock:
             return
         shift, jump = self.feed["latest_time"] - now - self.offset, self.feed.get("clock_jump", 0)
         is_changed = jump != self.previous_feed.get("clock_jump", 0)
+        is_unchanged_night = self.is_shifted and self.is_routine and not is_changed
+        if is_unchanged_night and (shift < 2700 or now - self.shift_counted_at >= 14_400):
+            self.is_shifted, self.offset, shift = False, self.offset + shift, 0
         has_jumped = is_changed and len(self.pauses) >= 4
         is_explained = has_jumped and abs(shift - jump) < abs(shift) / 3
         period = statistics.median_low(self.pauses) if self.pauses else 0
