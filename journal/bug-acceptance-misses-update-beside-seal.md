@@ -7,5 +7,5 @@
   recorded since.
 - **Fix.** While an enrolled bank has an unapplied acceptance and no update in that view, the seal also requires that no record
   has been added.
-- **Cost.** Such a seal is repeated while updates arrive faster than one transaction.
+- **Cost.** Such a seal was repeated while updates arrived faster than one transaction, until [the next fix](bug-silent-acceptance-delays-seals.md).
 - **Test.** `tests/coordinator/test_seal_races.py`.

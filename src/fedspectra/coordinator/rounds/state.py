@@ -170,11 +170,16 @@ def create_sealed_head(state: RoundState) -> Head:
     )
 
 
+def has_unapplied_acceptance(state: RoundState, client_id: ClientId) -> bool:
+    """Return whether no seal has yet passed on the latest `accept-baseline` of `client_id`."""
+    applied_count = state.head.baseline_acceptance_counts.get(client_id, 0)
+    return state.enrollments[client_id].baseline_acceptance_count > applied_count
+
+
 def has_acceptance_without_update(state: RoundState) -> bool:
     """Return whether one more update could change the acceptances that a seal passes on."""
-    applied_counts = state.head.baseline_acceptance_counts
     return any(
-        enrollment.baseline_acceptance_count > applied_counts.get(client_id, 0)
+        has_unapplied_acceptance(state, client_id)
         for client_id, enrollment in state.enrollments.items()
         if not enrollment.revoked and client_id not in state.updates
     )

@@ -45,6 +45,7 @@ from fedspectra.coordinator.rounds.state import (
     apply_records,
     create_readmission_head,
     has_acceptance_without_update,
+    has_unapplied_acceptance,
 )
 from fedspectra.coordinator.storage.request_size import split_by_size
 from fedspectra.protocol.base import ClientId
@@ -62,6 +63,8 @@ _INCARNATION_KEY = _STATE_PREFIX + "incarnation"
 _CONFIGURATION_KEY = _STATE_PREFIX + "configuration"
 _RECORD_PREFIX = _STATE_PREFIX + "batches/"
 _UNTRAINED_BATCH_PREFIX = _RECORD_PREFIX + "untrained-"
+_ACCEPTANCE_INFIX = "acceptance-"
+"""Follows either prefix for a batch with an update whose bank has an unapplied acceptance."""
 _CLIENT_PREFIX = "/fedspectra/clients/"
 _HEARTBEAT_PREFIX = "/fedspectra/heartbeats/"
 _RELEASE_PREFIX = "/fedspectra/releases/"
@@ -168,7 +171,12 @@ class MetadataStore:
     async def append_record(self, basis: StateView, record: RoundRecord) -> None:
         """Add `record` to the round that is open in `basis`, if that is still current."""
         is_untrained = isinstance(record, Batch) and bool(record.untrained_reasons)
-        key = (_UNTRAINED_BATCH_PREFIX if is_untrained else _RECORD_PREFIX) + uuid.uuid4().hex
+        prefix = _UNTRAINED_BATCH_PREFIX if is_untrained else _RECORD_PREFIX
+        if isinstance(record, Batch) and any(
+            has_unapplied_acceptance(basis.state, each.client_id) for each in record.updates
+        ):
+            prefix += _ACCEPTANCE_INFIX
+        key = prefix + uuid.uuid4().hex
         compare = [*basis.compare_guards(*_GUARD_KEYS), Compare(key, "mod", "==", 0)]
         await self._transact(compare, [_put_json(key, record)])
 
@@ -177,7 +185,12 @@ class MetadataStore:
         compare = basis.compare_guards(_HEAD_KEY, _ENROLLMENT_KEY)
         # Otherwise arriving updates need not delay the seal.
         if head.seal and has_acceptance_without_update(basis.state):
-            compare.append(Compare(_RECORD_PREFIX, "mod", "<", basis.revision + 1, prefix=True))
+            # The replicas of an earlier release do not mark their batches.
+            infix = _ACCEPTANCE_INFIX if basis.state.is_upgraded else ""
+            compare += (
+                Compare(prefix + infix, "mod", "<", basis.revision + 1, prefix=True)
+                for prefix in (_RECORD_PREFIX, _UNTRAINED_BATCH_PREFIX)
+            )
         await self._transact(compare, [_put_json(_HEAD_KEY, head)])
 
     async def commit_version(
