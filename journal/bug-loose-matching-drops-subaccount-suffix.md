@@ -9,3 +9,8 @@
 - **Cost.** With loose matching and decimal ids, each part's id columns are scanned once more. Commands need `4711000` or `47110-00`. An
   endpoint column whose only sub-accounts are `.00` is still read as decimals.
 - **Test.** `tests/graph/test_misspelled_ids.py::test_loose_matching_joins_the_sub_account_00`.
+
+**Undone, and open again** with an expected failure. A model testing this fix found `bank11/sub_account_disconnects_transfers`: one
+account `47000.01` changed the keys of all `.00` accounts in its table alone, and so detached their transfers and labels. That is worse
+than the bug, which needs two spellings. `bank11/short_decimal_ids_label_other_accounts` had the same cause for `120,0`. A key now depends
+only on its own id (`test_loose_key_does_not_depend_on_other_ids`). Left to try: refusing `N.00` beside `N.01` under loose matching.

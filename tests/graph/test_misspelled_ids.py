@@ -58,7 +58,16 @@ def test_other_account_updates_are_read(tmp_path, ids, matching, expected_count)
     assert graph.account_count == expected_count
 
 
-@pytest.mark.parametrize("separator", [".", "-", ""])
+SUFFIX_DROPPED = pytest.mark.xfail(
+    reason="bank10/loose_matching_drops_subaccount_suffix: .00 counts as a zero fraction",
+    raises=AssertionError,
+    strict=True,
+)
+
+
+@pytest.mark.parametrize(
+    "separator", [".", *(pytest.param(each, marks=SUFFIX_DROPPED) for each in ("-", ""))]
+)
 @pytest.mark.parametrize("part_count", [1, 2])
 def test_loose_matching_joins_the_sub_account_00(tmp_path, part_count, separator):
     ids = pl.Series(["47110.00", "47110.01"])
@@ -95,3 +104,22 @@ def test_small_part_with_one_foreign_lookalike_is_read(tmp_path):
 def test_bank_code_with_a_decimal_comma_equals_its_integer():
     indices, codes = encode_bank_codes(pl.Series(["12,0", "12", "12,00"]))
     assert {codes[index] for index in indices} == {"12"}
+
+
+@pytest.mark.parametrize(
+    ("ids", "other"), [(["47000.00", "47001.00"], "47000.01"), (["120,0", "777,0"], "1200,0")]
+)
+def test_loose_key_does_not_depend_on_other_ids(tmp_path, ids, other):
+    graph = ingest_ids(tmp_path, [[*ids, other]], ids, ids, id_matching="loose")
+    assert graph.node_count == 3
+    assert graph.labels.tolist() == [1, 1, -1]
+
+
+@pytest.mark.xfail(
+    reason="bank11/new_accounts_refused_as_misspelled: 11-1 counts as a spelling of 1-11",
+    raises=InputError,
+    strict=True,
+)
+def test_accounts_of_another_branch_are_no_misspelled_updates(tmp_path):
+    parts = [[f"{branch}-{number}" for number in range(1, 251)] for branch in (1, 11)]
+    assert ingest_ids(tmp_path, parts, parts[0], account_updates=True).account_count == 500

@@ -1,7 +1,5 @@
 """Converts id columns without changing any id."""
 
-import re
-
 import numpy as np
 import polars as pl
 import pyarrow as pa
@@ -20,9 +18,8 @@ _EXACT_SCIENTIFIC = r"^-?([1-9]\.\d+E\d+|\d\.\d{16,}e\+\d+|0E-\d\d?)$"
 _PLACEHOLDER_REFERENCE = (
     r"(?i)^(not[ _-]?(provided|available|applicable)|non?[ _-]?ref|unknown|none|null|0+)$"
 )
-_UNGROUPED_DECIMAL = r"^-?[1-9]\d{3,}(\.000|,0+)$"
-"""After four digits, the zeros are no group of thousands."""
-_SUB_ACCOUNT = r"^\d+[.,]0*[1-9]\d*$"
+_UNGROUPED_DECIMAL = r"^(?:(-?[1-9]\d{3,})[.,]000|(-?\d+),(?:0|00|0{4,}))$"
+"""Zeros that are no group of thousands. A key must not depend on the other ids of its batch."""
 _COMMA, _POINT = b",."
 
 
@@ -56,26 +53,9 @@ def apply_id_matching(ids: pl.Series, context: FileContext) -> pl.Series:
     if context.options.id_matching != "loose" or ids.dtype != pl.String:
         return ids
     text = ids.str.replace(rf"^(-?\d+){ZERO_FRACTION}$", "${1}")
-    if ids.str.contains(_UNGROUPED_DECIMAL).any():
-        text = ids.str.replace(r"^(-?\d+)[.,]0+$", "${1}")
-    if not text.equals(ids) and _has_sub_accounts(ids, context):
-        text = ids
+    text = text.str.replace(_UNGROUPED_DECIMAL, "${1}${2}")
     text = text.str.to_uppercase().str.replace_all(r"(^-)|[\W_]", "${1}")
     return text.str.replace(r"^0+(.)", "${1}")
-
-
-def _has_sub_accounts(ids: pl.Series, context: FileContext) -> bool:
-    """Return whether an id such as 47110.01 shows that ".00" is a suffix, and no zero fraction."""
-    table, account_column = context.table, context.options.columns.get("account_id", "account_id")
-    return (
-        ids.str.contains(_SUB_ACCOUNT).any()
-        or table.has_sibling_value(account_column, _is_sub_account)
-        or table.has_value(ids.name, _is_sub_account)
-    )
-
-
-def _is_sub_account(value: str) -> bool:
-    return bool(re.search(_SUB_ACCOUNT, value))
 
 
 def convert_references(values: pl.Series, context: FileContext) -> pl.Series:
