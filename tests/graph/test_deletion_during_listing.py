@@ -1,12 +1,14 @@
 """A part file that is deleted or renamed between the directory's listing and its `stat`."""
 
+import itertools
 import shutil
 from pathlib import Path
 from unittest.mock import Mock
 
 import pytest
 
-from fedspectra.graph.ingest import plan
+from fedspectra.graph import store
+from fedspectra.graph.ingest import plan, reading
 from fedspectra.graph.ingest.table_reader import TableReader
 from fedspectra.tables import listing
 from tests.graph.banks import describe_graph
@@ -105,11 +107,6 @@ def test_dangling_link_causes_no_further_listing(tmp_path, monkeypatch):
     assert list_directory.call_count == 1
 
 
-@pytest.mark.xfail(
-    reason="core9/partition_expiry_during_listing: an unfinished `rm -r` equals a correction",
-    raises=AssertionError,
-    strict=True,
-)
 def test_unordered_expiry_that_outlasts_a_listing_reads_no_part_again(bank, monkeypatch):
     for _ in range(4):
         bank.add_transfers(300)
@@ -133,3 +130,59 @@ def test_unordered_expiry_that_outlasts_a_listing_reads_no_part_again(bank, monk
     bank.ingest()
 
     assert read_names == []
+
+
+@pytest.mark.parametrize("order", [*itertools.permutations(range(3))])
+def test_expiry_of_one_file_per_settle_interval_reads_no_part_again(bank, monkeypatch, order):
+    for _ in range(7):
+        bank.add_transfers(300)
+    bank.ingest()
+    paths = sorted(bank.source.transfers.iterdir())
+    pending = [paths[index] for index in order]
+    monkeypatch.setattr(store, "time", Mock(sleep=lambda _: pending and pending.pop().unlink()))
+
+    while pending:
+        pending.pop().unlink()
+        graph = bank.ingest()
+        assert graph.new_row_start == graph.transfer_count == (5 + len(pending)) * 300
+
+
+@pytest.mark.parametrize("step", ["_create_tables", "check_capacity", "add_parts", "_finish_part"])
+@pytest.mark.parametrize("target", ["archive", "transfers/day=0"])
+@pytest.mark.parametrize("moved_count", [1, 4])
+def test_first_ingest_survives_a_partition_that_is_moved(
+    bank, monkeypatch, step, target, moved_count
+):
+    for _ in range(5):
+        bank.add_transfers(300)
+    for index, path in enumerate(sorted(bank.source.transfers.iterdir())):
+        (directory := path.with_name(f"day={1 + (index >= moved_count)}")).mkdir(exist_ok=True)
+        path.rename(directory / path.name)
+    moved = bank.source.transfers / "day=1"
+    function = getattr(owner := reading if hasattr(reading, step) else TableReader, step)
+
+    def call_after_move(*arguments):
+        if moved.exists():
+            moved.rename(bank.directory / target)
+        return function(*arguments)
+
+    monkeypatch.setattr(owner, step, call_after_move)
+    assert bank.ingest()
+    assert not moved.exists()
+    bank.ingest()
+    bank.store.confirm_shrinkage()
+    bank.ingest()
+
+    assert not bank.store.read_problems()
+    assert bank.store.get_latest().transfer_count == 300 * len(list_paths(bank.source.transfers))
+
+
+def test_expiry_of_the_oldest_part_does_not_wait(bank, monkeypatch):
+    for _ in range(4):
+        bank.add_transfers(300)
+    bank.ingest()
+    monkeypatch.setattr(store, "time", clock := Mock())
+    bank.expire_oldest_part()
+
+    assert bank.ingest()
+    clock.sleep.assert_not_called()

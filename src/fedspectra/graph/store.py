@@ -12,6 +12,7 @@ refers to. Deletion takes the opposite order. A kill therefore leaves unreferenc
 
 import dataclasses
 import fcntl
+import time
 import weakref
 from collections.abc import Collection, Iterator
 from contextlib import ExitStack, contextmanager, suppress
@@ -69,6 +70,9 @@ from fedspectra.protocol.errors import InputError, StorageError
 from fedspectra.system.files import create_directory, sync_directory, try_lock_file
 from fedspectra.tables import BankSource
 
+_MAX_PLAN_ATTEMPTS = 5
+"""Limits how often deletions during an ingest make it list the files."""
+
 
 class GraphStore:
     """Immutable graph versions on disk. Any thread or process may call any method.
@@ -118,21 +122,14 @@ class GraphStore:
                 if location := getattr(source, name):
                     names = [part.path for part in ingested.get_parts(name)]
                     source = replace(source, **{name: respell_location(location, names)})
-            self._plan = plan = IngestPlan(source, ingested, self._plan)
-            plan.must_reread = record is not None and record.retention.is_reread_due()
-            plan.shrunken_tables = {p.table for p in self.read_problems() if p.cause == "shrunken"}
-            confirmed = read_problems(self._confirmation_path)
-            plan.confirmed_counts = {p.table: p.row_count or 0 for p in confirmed}
-            for table, history in self._open_histories(source).items():
-                history.delete_expired_rows()
-                if not history.exists() or (
-                    plan.has_new_files(table) and history.has_vanished_file()
-                ):
-                    plan.unordered_tables.add(table)
-            while True:
-                with suppress(PlanChangedError):
-                    graph = self._ingest_plan(plan, record)
+            for attempt in range(1, _MAX_PLAN_ATTEMPTS + 1):
+                plan = self._create_plan(source, ingested)
+                try:
+                    graph = self._execute_plan(plan, record)
                     break
+                except (InputError, OSError):
+                    if attempt == _MAX_PLAN_ATTEMPTS or not plan.has_deleted_files():
+                        raise
             if is_confirmed:
                 self._confirmation_path.unlink()
             report_problems(self._problems_path, plan.list_problems())
@@ -250,6 +247,37 @@ class GraphStore:
                         path.unlink()
                     sync_directory(directory)
             self._delete_arrays_unless_compacting()
+
+    def _create_plan(self, source: BankSource, ingested: IngestedSource) -> IngestPlan:
+        """Return a plan of the current files, once a deletion that has left a gap has settled.
+
+        `rm -r` deletes in directory order, and a gap would make the ingest read every file again.
+        """
+        previous, plan = self._plan, IngestPlan(source, ingested, self._plan)
+        if previous is None or previous.parts["transfers"] != plan.parts["transfers"]:
+            for _ in range(_MAX_PLAN_ATTEMPTS):
+                if not plan.has_transfer_gap():
+                    break
+                time.sleep(source.settle_seconds)
+                if not plan.has_deleted_files():
+                    break
+                plan = IngestPlan(source, ingested, previous)
+        self._plan = plan
+        return plan
+
+    def _execute_plan(self, plan: IngestPlan, record: SnapshotRecord | None) -> Graph | None:
+        """Add the store's state to `plan`, and ingest its files, again whenever it changes."""
+        plan.must_reread = record is not None and record.retention.is_reread_due()
+        plan.shrunken_tables = {p.table for p in self.read_problems() if p.cause == "shrunken"}
+        confirmed = read_problems(self._confirmation_path)
+        plan.confirmed_counts = {p.table: p.row_count or 0 for p in confirmed}
+        for table, history in self._open_histories(plan.source).items():
+            history.delete_expired_rows()
+            if not history.exists() or (plan.has_new_files(table) and history.has_vanished_file()):
+                plan.unordered_tables.add(table)
+        while True:
+            with suppress(PlanChangedError):
+                return self._ingest_plan(plan, record)
 
     def _ingest_plan(self, plan: IngestPlan, record: SnapshotRecord | None) -> Graph | None:
         change = plan.compute_change()

@@ -1,5 +1,6 @@
 """Decides which files an ingest reads, given the problems that reading has found so far."""
 
+import os
 from collections.abc import Callable, Mapping
 from functools import partial
 
@@ -69,6 +70,17 @@ class IngestPlan:
     def has_new_files(self, table: TableName) -> bool:
         """Return whether `table` has a file that is neither stored nor invalid."""
         return bool(self._compare_table(table).added_files)
+
+    def has_deleted_files(self) -> bool:
+        """Return whether a file was deleted or moved after this plan had listed it."""
+        paths = (part.path for parts in self.parts.values() for part in parts)
+        return not all(map(os.path.lexists, paths))
+
+    def has_transfer_gap(self) -> bool:
+        """Return whether the file of a stored transfer part is gone, but not an earlier one's."""
+        names = {*map(get_absolute_name, self.parts["transfers"])}
+        is_listed = [part.path in names for part in self.ingested.transfers if part.row_count]
+        return is_listed != sorted(is_listed)
 
     def set_aside(self, table: TableName, part: Part, error: InputError) -> None:
         if self.source.is_final:
