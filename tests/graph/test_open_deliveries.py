@@ -3,17 +3,11 @@
 import polars as pl
 import pytest
 
-from fedspectra.protocol.errors import InputError
 from fedspectra.tables import TableOptions, iter_transfers
 from tests.graph.test_export_jobs import Job, create_values
 from tests.graph.test_undecided_exports import deliver_shards
 
 
-@pytest.mark.xfail(
-    reason="bank11/sharded_export_partly_loses: a shard without a new row counts as a copy",
-    raises=AssertionError,
-    strict=True,
-)
 def test_each_shard_of_the_only_export_overrides_an_earlier_correction(bank):
     job = Job(bank, "labels", 0)
     paths = deliver_shards(job, 0, create_values(0), [60, 60])
@@ -25,11 +19,6 @@ def test_each_shard_of_the_only_export_overrides_an_earlier_correction(bank):
     job.check_values()
 
 
-@pytest.mark.xfail(
-    reason="bank11/compaction_beside_reviews_refused: the reviews count as an export's shards",
-    raises=(AssertionError, InputError),
-    strict=True,
-)
 def test_alerts_that_precede_all_their_reviews_can_be_merged(bank):
     job = Job(bank, "labels", 0)
     paths = deliver_shards(job, 0, dict.fromkeys(range(100), 1), [50, 50])

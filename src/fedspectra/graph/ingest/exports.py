@@ -19,13 +19,14 @@ from numpy.typing import NDArray
 
 from fedspectra.arrays import UInt64Array
 from fedspectra.graph.ingest.order_checks import reject_undecided_rows
+from fedspectra.graph.ingest.replacements import (
+    COMPLETE_SHARE,
+    MAJORITY_SHARE,
+    UNIQUE_SHARE,
+    classify_replacement,
+)
 from fedspectra.tables.delta_rewrites import find_rewritten_files
 
-_MAJORITY_SHARE = 0.75
-_UNIQUE_SHARE = 0.95
-"""The smallest ratio of ids to rows in an export."""
-_COMPLETE_SHARE = 0.95
-"""Nearly all: of the ids that an export's peers have, or of the rows that an edit leaves."""
 _SIZE_RATIO = 4
 """The largest ratio between the row counts of two exports' shards."""
 _SAMPLE_SIZE = 256
@@ -75,7 +76,7 @@ class _Files:
         self.rows: dict[int, pl.DataFrame] = {key[0]: each for key, each in groups.items()}
 
     def has_unique_ids(self, file: int) -> bool:
-        return self.rows[file]["id_hash"].n_unique() >= _UNIQUE_SHARE * len(self.rows[file])
+        return self.rows[file]["id_hash"].n_unique() >= UNIQUE_SHARE * len(self.rows[file])
 
     def sort_hashes(self, files: frozenset[int]) -> UInt64Array:
         return pl.concat([self.rows[file]["row_hash"] for file in files]).sort().to_numpy()
@@ -114,9 +115,9 @@ def find_exports(
     comparison = _Comparison(rows, earlier, {*changed}, paths)
     rewritten = {*find_rewritten_files([paths[file] for file in changed])}
     files: defaultdict[_Kind, list[int]] = defaultdict(list)
-    for file in changed:
-        if file not in appended and paths[file] not in rewritten:
-            files[comparison.classify_file(file)].append(file)
+    candidates = [file for file in changed if file not in appended and paths[file] not in rewritten]
+    for file, kind in comparison.classify_files(candidates).items():
+        files[kind].append(file)
     exports = files["export"] + files["undecided"]
     if has_export := bool(files["export"]) or comparison.has_common_ids(files["undecided"]):
         exports += comparison.select_further_shards(files["superseded"], exports)
@@ -161,11 +162,34 @@ class _Comparison:
         self._unchanged_peers = self._names.describe_peers(self._unchanged)
         self._sort_hashes = lru_cache(maxsize=8)(earlier.sort_hashes)
 
-    def classify_file(self, file: int) -> _Kind:
-        sources = [each for each in self._sources[file] if each in self._replaced]
-        if not sources or file not in self._unique:
-            return "copy"
-        namesakes = self._find_namesakes(file, sources)
+    def classify_files(self, files: list[int]) -> dict[int, _Kind]:
+        """Return the kind of each of `files` that has unique ids, and some of a replaced file."""
+        kinds: dict[int, _Kind] = {}
+        renamed, replaced = [], set()
+        for file in files:
+            sources = [each for each in self._sources[file] if each in self._replaced]
+            if sources and file in self._unique:
+                namesakes = self._find_namesakes(file, sources)
+                kinds[file] = self._classify_file(file, sources, namesakes)
+                if not namesakes:
+                    renamed.append(file)
+                    replaced.update(sources)
+        if not renamed:
+            return kinds
+        replacement = classify_replacement(
+            self._changed_rows.filter(_is_in("path_hash", renamed)),
+            self._saved.filter(_is_in("path_hash", replaced)),
+            self._rows,
+            self._saved,
+        )
+        for file in renamed:
+            if replacement == "compaction":
+                kinds[file] = "copy"
+            elif replacement == "export" and kinds[file] != "undecided":
+                kinds[file] = "export"
+        return kinds
+
+    def _classify_file(self, file: int, sources: list[int], namesakes: frozenset[int]) -> _Kind:
         if namesakes and not self._has_new_rows(file, namesakes):
             return "copy"
         ids = _collect_ids([self._sources[file][source] for source in sources])
@@ -185,7 +209,7 @@ class _Comparison:
             changed_count = sum(len(each.id_hashes) - each.equal_count for each in peers.values())
             if not namesakes or not _is_majority(changed_count, row_count):
                 return "export"
-            is_edited = self._compute_repeated_share(file, namesakes) >= _COMPLETE_SHARE
+            is_edited = self._compute_repeated_share(file, namesakes) >= COMPLETE_SHARE
             return "undecided" if is_edited else "export"
         return "export" if not namesakes and self._replaces_table(file, sources) else "copy"
 
@@ -274,7 +298,7 @@ class _Comparison:
         return any(
             (overlap := self._successors[source].get(file))
             and _is_majority(overlap.equal_count, len(self._earlier.rows[source]))
-            and len(self._earlier.rows[source]) < _MAJORITY_SHARE * len(self._present.rows[file])
+            and len(self._earlier.rows[source]) < MAJORITY_SHARE * len(self._present.rows[file])
             for source in sources
         )
 
@@ -293,7 +317,7 @@ class _Comparison:
     def _replaces_table(self, file: int, sources: Collection[int]) -> bool:
         """Return whether `file` changes values, or helps to replace most of the table's ids."""
         if self._has_new_rows(file, self._replaced):
-            return self._changed_id_share >= _MAJORITY_SHARE or self._has_changed_values(file)
+            return self._changed_id_share >= MAJORITY_SHARE or self._has_changed_values(file)
         rows = self._present.rows[file]
         if not any(len(self._earlier.rows[source]) == len(rows) for source in sources):
             return False
@@ -355,7 +379,7 @@ def _covers_sample(overlaps: Collection[_Overlap], row_count: int) -> bool:
 
 
 def _covers_ids(overlaps: Collection[_Overlap], ids: set[int]) -> bool:
-    return len(ids & _collect_ids(overlaps)) >= _COMPLETE_SHARE * len(ids)
+    return len(ids & _collect_ids(overlaps)) >= COMPLETE_SHARE * len(ids)
 
 
 def _collect_ids(overlaps: Collection[_Overlap]) -> set[int]:
@@ -382,4 +406,4 @@ def _is_mostly_equal(overlaps: Collection[_Overlap]) -> bool:
 
 
 def _is_majority(sampled_count: int, row_count: int) -> bool:
-    return sampled_count >= _MAJORITY_SHARE * min(row_count, _SAMPLE_SIZE)
+    return sampled_count >= MAJORITY_SHARE * min(row_count, _SAMPLE_SIZE)

@@ -182,6 +182,8 @@ def _find_unions(recent: pl.DataFrame, deleted: pl.DataFrame) -> pl.Series:
         source_count=pl.len().over("path_hash"),
     )
     copies = recent.select("row_hash", "path_hash", "position", count=pl.len().over("path_hash"))
+    is_known = pl.col("row_hash").is_in(deleted["row_hash"].implode())
+    copies = copies.filter(~_has_path_of(copies.filter(~is_known)))
     copies = copies.unique(["row_hash", "path_hash"], keep="last").join(deleted, "row_hash")
     copies = copies.filter(pl.col("original") < pl.col("position"))
     pairs = copies.group_by("path_hash", "source", "count", "source_count").agg(

@@ -85,6 +85,7 @@ class RowHistory:
         """Record the next rows that are read."""
         is_dated = np.isfinite(batch.get_label_times()) & (self._table == "labels")
         columns = {"key": batch.keys, "row_hash": _hash_rows(batch), "is_dated": is_dated}
+        columns["is_fraud"] = batch.labels > 0
         id_hashes = mix_codes(batch.keys).astype(np.uint32)
         self._batches.append(rows := pl.DataFrame(columns | {"id_hash": id_hashes}))
         tables = self.loose_aliases or ([] if batch.aliases is None else [batch.aliases[:, ::-1]])
