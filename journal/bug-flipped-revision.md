@@ -5,20 +5,33 @@ K5. Predicted by a model in the guarantees, and reproduced on real etcd members.
 **Symptom.** A leader with a flipped `create_revision` sent its database to a lagging member, and the two
 outvoted the intact one.
 
-**Cause.** etcd assigns revisions after the value's checksum is computed.
+**Cause.** etcd assigns revisions after the value's checksum is computed, and a copy's digest confirmed its source's.
 
-**Fix.** In part. Comparing peers before the snapshot cannot tell which of two is right. So each member keeps
-the last digest that a majority confirmed, and checks its database against it before it may send a snapshot.
-That misses keys written in the last 30 s, a digest that is already compacted, and a flip while etcd runs.
+**First fixes.** Each member keeps the last digest that a majority confirmed, and checks its database against it before it may
+send a snapshot. Every read checks that a key has version 1 exactly if its two revisions are equal. That missed a key that was
+rewritten after the digest, a digest that was compacted, and a flip while etcd runs.
 
-Every read now also checks that a key has version 1 exactly if its two revisions are equal. That finds any flipped
-bit in the numbers of a key that is written once, without a digest. Those are the batches and audit records, whose
-revisions give their order. A rewritten key, such as the head, has no such redundancy. Its flip still spreads if no
-digest covers it, as does any flip that etcd sends in a snapshot before the running replica has read it. Refusing the
-vote of a member that has received a snapshot was not built: one against one, every such flip would halt the cluster.
+**Fix.** The numbers after a digest follow from the order of the writes, which etcd retains.
 
-**Cost.** One small file write every 30 s.
+- Every comparison, and the check before a start, verifies the confirmed digest and replays the later writes.
+- A member without a readable digest, as after a snapshot, takes one from a peer's status. The sender's own predates the flip.
+- A comparison also follows every 1,000 revisions, so that a busy cluster does not compact the digest.
 
-**Test.**
-`tests/coordinator/etcd/test_member_recovery.py::test_flipped_revision_does_not_spread_in_a_snapshot`; its
-last case is expected to fail. Also `test_gateway.py::test_each_flipped_bit_in_the_revisions_of_a_new_key_is_noticed`
+A stopped member's flip is found before it votes. If a running leader sends its flip, both copies prove invalid. With 3 replicas
+that is a halt, which a restore on the third ends.
+
+**Failed attempt.** The replay alone missed a `mod_revision` that moved a write into the next transaction. Each rewritten key is therefore
+also read at that revision and the one before.
+
+**Rejected.** Refusing the vote of every member that has received a snapshot: one against one, it cannot tell which is right. A twin
+key for each write: replicas of 0.2 do not write it, so a rolling upgrade would look like damage.
+
+**Limits.** A replica of 0.1 or 0.2 runs no such check, and records no digest. If no answering member has a digest that etcd retains, no
+earlier state exists to compare with. The `mod_revision` of a superseded write is not always covered; no later number depends on it.
+
+**Cost.** A comparison reads all keys four times instead of once, and waits up to 0.1 s for etcd's watch. The first one after a restore or
+an upgrade waits up to 1.5 s for a silent peer.
+
+**Tests.** In `tests/coordinator/etcd/`: `test_revision_check.py`,
+`test_member_recovery.py::test_flipped_revision_does_not_spread_in_a_snapshot` and
+`test_gateway.py::test_each_flipped_bit_in_the_revisions_of_a_new_key_is_noticed`.

@@ -83,16 +83,7 @@ async def read_item(cluster, index):
     return (await cluster.retry_request(lambda: gateway.read_range("key"))).items[0]
 
 
-@pytest.mark.parametrize(
-    ("is_compared", "write_count"),
-    [
-        (True, 3),
-        (False, 1),
-        pytest.param(
-            False, 3, marks=pytest.mark.xfail(reason="K5: no recorded digest covers the key")
-        ),
-    ],
-)
+@pytest.mark.parametrize(("is_compared", "write_count"), [(True, 3), (False, 1), (False, 3)])
 async def test_flipped_revision_does_not_spread_in_a_snapshot(
     tmp_path, monkeypatch, is_compared, write_count
 ):

@@ -10,6 +10,7 @@ from collections.abc import Collection
 import msgspec
 
 from fedspectra.coordinator.config import ReplicaConfig
+from fedspectra.coordinator.etcd.compaction import compute_compaction_revision
 from fedspectra.coordinator.etcd.decisions import (
     Bootstrap,
     Follow,
@@ -28,10 +29,10 @@ from fedspectra.coordinator.etcd.failures import (
 )
 from fedspectra.coordinator.etcd.gateway import EtcdChecksumError, EtcdUnavailableError
 from fedspectra.coordinator.etcd.member_rule import ClusterMember
-from fedspectra.coordinator.etcd.membership import MISSING_REVISION, compute_state_digest
 from fedspectra.coordinator.etcd.peers import PeerClient
 from fedspectra.coordinator.etcd.process import create_cluster_flags
 from fedspectra.coordinator.etcd.restore_rule import complete_restored_state, has_lost_second_voter
+from fedspectra.coordinator.etcd.revision_check import check_confirmed_digest, check_history
 from fedspectra.coordinator.etcd.standalone import serve_database_copy
 from fedspectra.coordinator.etcd.start_rule import select_cluster_token
 from fedspectra.coordinator.etcd.status import (
@@ -146,6 +147,8 @@ class MemberAdmission:
                     await asyncio.to_thread(list_voter_counts, self._storage.wal_directory)
                 ):
                     logger.warning("continuing the restore without the voter that lost its data")
+                    # etcd drops the entries after its saved commit index, and reuses revisions.
+                    await asyncio.to_thread(self._storage.delete_confirmed_digest)
                     return ["--force-new-cluster"]
                 return []
             case Unblock():
@@ -191,8 +194,7 @@ class MemberAdmission:
     async def _check_snapshot_source(
         self, data: MemberData, peer_statuses: Collection[MemberStatus]
     ) -> None:
-        """Verify the database's checksums and its last confirmed digest, which also covers the
-        revision numbers, if etcd would send it to a lagging peer.
+        """Verify the database's checksums and revision numbers, if etcd would send it to a peer.
 
         A running member is verified only after an election, when its damage may have spread.
         """
@@ -202,16 +204,12 @@ class MemberAdmission:
             return
         try:
             async with serve_database_copy(self._config, self._storage) as gateway:
-                await gateway.read_range("", prefix=True)
+                revision = (await gateway.read_range("", prefix=True)).revision
                 if confirmed := self._storage.read_confirmed_digest():
-                    revision, digest = confirmed
-                    if await compute_state_digest(gateway, revision) not in (
-                        digest,
-                        MISSING_REVISION,
-                    ):
-                        raise EtcdChecksumError(
-                            f"etcd revision {revision} has changed on this disk"
-                        )
+                    await check_confirmed_digest(gateway, confirmed)
+                # At a start, etcd takes a key's next numbers from its oldest retained write.
+                base_revision = max(compute_compaction_revision(revision), 1)
+                await check_history(gateway, base_revision, revision)
         except EtcdChecksumError as error:
             self.record_exit(InvalidDataError(str(error)))
             raise

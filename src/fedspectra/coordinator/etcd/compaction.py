@@ -19,6 +19,11 @@ COMPACTION_STEP = 500
 _POLL_INTERVAL = 0.1
 
 
+def compute_compaction_revision(revision: int) -> int:
+    """Return the oldest revision that is certain to be readable while `revision` is the latest."""
+    return (revision - RETAINED_REVISIONS) // COMPACTION_STEP * COMPACTION_STEP
+
+
 async def compact_history(gateway: EtcdGateway, get_revision: Callable[[], int]) -> None:
     """Compact the cluster up to each multiple of `COMPACTION_STEP`, until cancelled.
 
@@ -27,7 +32,7 @@ async def compact_history(gateway: EtcdGateway, get_revision: Callable[[], int])
     compacted_revision = 0
     while True:
         await asyncio.sleep(_POLL_INTERVAL)
-        revision = (get_revision() - RETAINED_REVISIONS) // COMPACTION_STEP * COMPACTION_STEP
+        revision = compute_compaction_revision(get_revision())
         if revision <= compacted_revision:
             continue
         try:

@@ -127,6 +127,7 @@ class EtcdMember:
             has_leader=has_leader,
             configuration_sequence=self._config.configuration.saved_sequence,
             has_served=has_start_record(self._config.kit_directory),
+            confirmed_digest=self._storage.read_confirmed_digest() if has_leader else None,
         )
 
     async def relay_statuses(self) -> dict[str, MemberStatus]:
@@ -181,7 +182,7 @@ class EtcdMember:
                 self._record_ownership()
                 self._enable_gateway(session)
                 tasks.create_task(compact_history(self.gateway, lambda: self._revision))
-                await verifier.monitor_state()
+                await verifier.monitor_state(lambda: self._revision)
         finally:
             self._ready.clear()
             self.gateway.disable()

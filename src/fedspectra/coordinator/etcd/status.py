@@ -81,6 +81,13 @@ class MemberState(Message, frozen=True, kw_only=True):
     """The replica that owns the data. None if no start has recorded it yet."""
 
 
+class ConfirmedDigest(NamedTuple):
+    """The `digest` of all keys at `revision`, on which a majority of the members has agreed."""
+
+    revision: int
+    digest: str
+
+
 class MemberData(NamedTuple):
     """The content of a member's directory, as read without any error of the operating system."""
 
@@ -131,6 +138,8 @@ class MemberStatus(
     """etcd's id of the member's cluster. 0 if unknown."""
     has_served: bool = False
     """Whether the replica's kit records that it has been a verified member, on any disk."""
+    confirmed_digest: ConfirmedDigest | None = None
+    """The latest that the member has recorded. Sent only with `has_leader`."""
     is_voting: bool = False
     """Whether etcd is running on a usable log, or is about to."""
     has_leader: bool = False
@@ -169,6 +178,7 @@ def describe_member(
     has_leader: bool,
     configuration_sequence: int = 0,
     has_served: bool = False,
+    confirmed_digest: ConfirmedDigest | None = None,
 ) -> MemberStatus:
     """Return the status of a member.
 
@@ -199,6 +209,7 @@ def describe_member(
         root_digest=state.root_digest,
         cluster_id=data.log.cluster_id if data.log and not state.is_joining else 0,
         has_served=has_served,
+        confirmed_digest=confirmed_digest,
         is_voting=has_leader or (is_active and position != NO_LOG),
         has_leader=has_leader,
         is_damaged=is_damaged,

@@ -10,7 +10,7 @@ from pathlib import Path
 
 import msgspec
 
-from fedspectra.coordinator.etcd.status import MemberData, MemberState
+from fedspectra.coordinator.etcd.status import ConfirmedDigest, MemberData, MemberState
 from fedspectra.coordinator.etcd.wal import DamagedLogError, LogReader
 from fedspectra.protocol.base import compute_digest
 from fedspectra.protocol.errors import ConfigurationError
@@ -81,10 +81,15 @@ class MemberStorage:
         """Record the `digest` of the keys at `revision`, which a majority has confirmed."""
         _write_fields(self._digest_path, {"revision": revision, "digest": digest})
 
-    def read_confirmed_digest(self) -> tuple[int, str] | None:
+    def read_confirmed_digest(self) -> ConfirmedDigest | None:
         """Return the recorded revision and digest, or None if they are absent or damaged."""
         fields = _read_fields(self._digest_path)
-        return msgspec.convert(list(fields.values()), tuple[int, str]) if fields else None
+        return msgspec.convert(list(fields.values()), ConfirmedDigest) if fields else None
+
+    def delete_confirmed_digest(self) -> None:
+        """Delete the record of `write_confirmed_digest` durably."""
+        self._digest_path.unlink(missing_ok=True)
+        sync_directory(self._digest_path.parent)
 
     def sync_data_directories(self) -> None:
         """Make the directories that etcd has created durable. etcd syncs only their files."""

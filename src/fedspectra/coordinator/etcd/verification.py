@@ -9,7 +9,7 @@ from collections import Counter
 from collections.abc import Awaitable, Callable, Sequence
 
 from fedspectra.coordinator.config import ReplicaConfig
-from fedspectra.coordinator.etcd.compaction import RETAINED_REVISIONS
+from fedspectra.coordinator.etcd.compaction import RETAINED_REVISIONS, compute_compaction_revision
 from fedspectra.coordinator.etcd.decisions import find_epoch_conflict, list_peers_with_leader
 from fedspectra.coordinator.etcd.failures import InvalidDataError, StalledMemberError
 from fedspectra.coordinator.etcd.gateway import (
@@ -34,14 +34,17 @@ from fedspectra.coordinator.etcd.membership import (
 )
 from fedspectra.coordinator.etcd.peers import PeerClient
 from fedspectra.coordinator.etcd.restore_rule import select_epoch
+from fedspectra.coordinator.etcd.revision_check import check_confirmed_digest, check_history
 from fedspectra.coordinator.etcd.start_rule import is_adding_fourth_replica
-from fedspectra.coordinator.etcd.status import MemberState, MemberStatus
+from fedspectra.coordinator.etcd.status import ConfirmedDigest, MemberState, MemberStatus
 from fedspectra.coordinator.etcd.storage import MemberStorage
 from fedspectra.coordinator.etcd.wal import NO_LOG, LogPosition
 
 logger = logging.getLogger(__name__)
 
 CHECK_INTERVAL = 30.0
+CHECK_REVISION_COUNT = RETAINED_REVISIONS // 4
+"""This many new revisions also start a check, so that the confirmed digest is not compacted."""
 CATCH_UP_TIMEOUT = 20.0
 _PEER_QUERY_TIMEOUT = 20.0
 """Before a new member serves, etcd asks each peer in turn for the member list and for its version,
@@ -114,10 +117,10 @@ class MemberVerifier:
                 deadline = time.monotonic() + CATCH_UP_TIMEOUT
             await asyncio.sleep(_RETRY_DELAY)
 
-    async def monitor_state(self) -> None:
-        """Repeat the checks until one fails."""
+    async def monitor_state(self, get_revision: Callable[[], int]) -> None:
+        """Repeat the checks until one fails. `get_revision` returns the member's revision, or 0."""
         while True:
-            await asyncio.sleep(CHECK_INTERVAL)
+            await _wait_for_next_check(get_revision)
             await self._find_peer_with_leader()
             try:
                 await self._is_state_confirmed(self._config.majority)
@@ -247,6 +250,8 @@ class MemberVerifier:
         revision = await self._gateway.write_barrier()
         try:
             digest = await compute_state_digest(self._gateway, revision)
+            if self._config.peers and digest != MISSING_REVISION:
+                await self._check_revision_numbers(revision)
         except EtcdChecksumError as error:
             raise InvalidDataError(str(error)) from error
         await check_cluster_origin(self._gateway, self._config, self._storage.read_state().epoch)
@@ -273,3 +278,37 @@ class MemberVerifier:
         ):
             raise InvalidDataError(f"etcd revision {revision} differs from the other replicas'")
         return False
+
+    async def _check_revision_numbers(self, revision: int) -> None:
+        """Raise EtcdChecksumError unless the keys at `revision` result from a confirmed digest.
+
+        Equal digests cannot show that, because a snapshot copies its sender's damage.
+        """
+        confirmed = await asyncio.to_thread(self._storage.read_confirmed_digest)
+        if not (confirmed and await check_confirmed_digest(self._gateway, confirmed)):
+            confirmed = await self._fetch_confirmed_digest(compute_compaction_revision(revision))
+            if not (confirmed and await check_confirmed_digest(self._gateway, confirmed)):
+                return
+        await check_history(self._gateway, confirmed.revision, revision)
+
+    async def _fetch_confirmed_digest(self, min_revision: int) -> ConfirmedDigest | None:
+        """Return a digest of `min_revision` or later from a peer in this member's etcd cluster."""
+        header = (await self._gateway.call("maintenance/status", {}))["header"]
+
+        def find_digest(statuses: dict[str, MemberStatus]) -> ConfirmedDigest | None:
+            members = [s for s in statuses.values() if s.cluster_id == int(header["cluster_id"])]
+            latest = max(filter(None, (each.confirmed_digest for each in members)), default=None)
+            return latest if latest and latest.revision >= min_revision else None
+
+        return find_digest(
+            await self._peers.call_peers("status", MemberStatus, lambda s: bool(find_digest(s)))
+        )
+
+
+async def _wait_for_next_check(get_revision: Callable[[], int]) -> None:
+    deadline, first_revision = time.monotonic() + CHECK_INTERVAL, 0
+    while time.monotonic() < deadline:
+        await asyncio.sleep(2 * _RETRY_DELAY)
+        first_revision = first_revision or get_revision()
+        if get_revision() - first_revision >= CHECK_REVISION_COUNT:
+            return

@@ -1,0 +1,149 @@
+"""Flipped bits in the revision numbers of a running etcd, whose database file is memory-mapped."""
+
+import asyncio
+import random
+import re
+from functools import partial
+
+import pytest
+
+from fedspectra.coordinator.etcd import verification
+from fedspectra.coordinator.etcd.failures import InvalidDataError
+from fedspectra.coordinator.etcd.gateway import EtcdChecksumError
+from fedspectra.coordinator.etcd.operations import Delete, Put
+from fedspectra.coordinator.etcd.revision_check import check_history
+from tests.coordinator.etcd.member_cluster import MemberCluster
+from tests.coordinator.etcd.test_root_header import commit_database
+from tests.polling import wait_until
+
+RECORD_PATTERN = re.compile(rb"\x0a\x05key-\d\x10(.)\x18(.)\x20(.)\x2a", re.DOTALL)
+"""A stored `KeyValue` whose `create_revision`, `mod_revision` and `version` are below 128."""
+
+
+def flip_bit(path, offset, bit_index):
+    with path.open("r+b") as file:
+        file.seek(offset)
+        flipped = file.read(1)[0] ^ (1 << bit_index)
+        file.seek(offset)
+        file.write(bytes([flipped]))
+
+
+async def is_history_valid(cluster, base_revision, last_revision):
+    async def run_check():
+        try:
+            await check_history(cluster.members[0].gateway, base_revision, last_revision)
+        except EtcdChecksumError:
+            return False
+        return True
+
+    return await cluster.retry_request(run_check)
+
+
+async def write_random_history(cluster, generator, transaction_count, value=b"value"):
+    """Return the revisions before and after random transactions that put and delete keys."""
+    gateway = cluster.members[0].gateway
+    # A start takes a varying number of revisions.
+    while (base_revision := await cluster.retry_request(gateway.write_barrier)) < 32:
+        pass
+    for _ in range(transaction_count):
+        keys = [f"key-{index}" for index in generator.sample(range(4), generator.randint(1, 3))]
+        operations = [Delete(key) if generator.random() < 0.2 else Put(key, value) for key in keys]
+        if generator.random() < 0.1:
+            operations = [Delete("key-", prefix=True)]
+        result = await cluster.retry_request(partial(gateway.transact, [], operations))
+    return base_revision, result.revision
+
+
+@pytest.fixture(autouse=True)
+def disable_periodic_checks(monkeypatch):
+    monkeypatch.setattr(verification, "CHECK_INTERVAL", 3600.0)
+
+
+@pytest.mark.parametrize("seed", range(2))
+async def test_flipped_bit_in_a_write_after_the_base_revision_is_detected(tmp_path, seed):
+    generator = random.Random(seed)
+    async with MemberCluster(tmp_path, 1) as cluster:
+        revisions = await write_random_history(cluster, generator, 12)
+        await commit_database(cluster.members[0].gateway)
+        path = cluster.members[0]._storage.database_path
+        records = list(RECORD_PATTERN.finditer(path.read_bytes()))
+        items = (await cluster.members[0].gateway.read_range("key-", prefix=True)).items
+        latest = {(item.key, item.mod_revision) for item in items}
+        assert len(records) > 10 > len(latest) > 0
+        for content in sorted({record[0] for record in records}):
+            # No later number depends on the `mod_revision` of a superseded write.
+            is_current = (content[2:7].decode(), RECORD_PATTERN.match(content)[2][0]) in latest
+            for group in (1, 2, 3) if is_current else (1, 3):
+                # Free pages can hold copies of a record.
+                offsets = [record.start(group) for record in records if record[0] == content]
+                bit_index = generator.randrange(7)
+                for is_intact in (False, True):
+                    for offset in offsets:
+                        flip_bit(path, offset, bit_index)
+                    assert await is_history_valid(cluster, *revisions) == is_intact
+
+
+@pytest.mark.parametrize(("transaction_count", "value_bytes"), [(1500, 1), (40, 200_000)])
+async def test_intact_history_is_valid_between_any_revisions(
+    tmp_path, transaction_count, value_bytes
+):
+    generator = random.Random(0)
+    async with MemberCluster(tmp_path, 1) as cluster:
+        first, last = await write_random_history(
+            cluster, generator, transaction_count, bytes(value_bytes)
+        )
+        assert await is_history_valid(cluster, first, last)
+        await cluster.members[0].gateway.call("kv/compaction", {"revision": (first + last) // 4})
+        for _ in range(10):
+            revisions = sorted(generator.sample(range(first, last + 1), 2))
+            assert await is_history_valid(cluster, *revisions)
+
+
+@pytest.mark.parametrize("is_compared", [False, True])
+async def test_snapshot_of_a_running_damaged_leader_is_not_confirmed(
+    tmp_path, monkeypatch, is_compared
+):
+    verifiers = []
+
+    async def record_verifier(verifier, *_):
+        verifiers.append(verifier)
+        await asyncio.Event().wait()
+
+    async def compare_states():
+        for verifier in verifiers:
+            while verifier._config is not cluster.configs[2]:
+                if await cluster.retry_request(partial(verifier._is_state_confirmed, 2)):
+                    break
+
+    monkeypatch.setattr(verification.MemberVerifier, "monitor_state", record_verifier)
+    async with MemberCluster(tmp_path, 3) as cluster:
+        await cluster.stop_members(2)
+        # etcd keeps 5,000 entries before its latest snapshot, so member 2 will need that snapshot.
+        for _ in range(105):
+            await asyncio.gather(*(cluster.write_key(0, f"padding-{n}", b"") for n in range(100)))
+        await compare_states()
+        for _ in range(3):
+            await cluster.write_key(0, "key-0", b"value")
+        if is_compared:
+            await compare_states()
+        # Either member may lead by the time of the snapshot, so both get the same damage.
+        for member in cluster.members.values():
+            await cluster.retry_request(member.gateway.write_barrier)
+            await commit_database(member.gateway)
+            path = member._storage.database_path
+            for match in re.finditer(b"\x0a\x05key-0\x10", path.read_bytes()):
+                flip_bit(path, match.end(), 6)
+        errors = []
+
+        async def record_failure(error):
+            errors.append(error)
+            await handle_failure(error)
+
+        cluster.start_members(2)
+        member = cluster.members[2]
+        handle_failure = member._handle_failure
+        monkeypatch.setattr(member, "_handle_failure", record_failure)
+        await wait_until(
+            lambda: member.is_ready or any(isinstance(each, InvalidDataError) for each in errors)
+        )
+        assert not member.is_ready
