@@ -15,7 +15,7 @@ from fedspectra.client.health import Health
 from fedspectra.detection.incident_reports import create_reports, list_notifications
 from fedspectra.protocol.base import Digest, compute_digest
 from fedspectra.protocol.errors import FedspectraError
-from fedspectra.protocol.kit import read_kit
+from fedspectra.protocol.kit import ReplicaAddress, read_kit
 from fedspectra.protocol.notification import IncidentReport, Notification
 from fedspectra.protocol.update import ModelVersion
 from fedspectra.system.files import write_atomically
@@ -94,6 +94,8 @@ class Notifier:
         self._version = 0
         self._has_events = asyncio.Event()
         self._outage_times: dict[str, int] = {}
+        self._unreachable_replicas: dict[str, ReplicaAddress] = {}
+        """By the id of their notification."""
 
     def observe_version(self, model_version: ModelVersion) -> None:
         """Queue the events of the bank's recent incidents. Delivered ones are skipped."""
@@ -115,7 +117,7 @@ class Notifier:
         elif deliveries.receiver != receiver:
             deliveries = _Deliveries(receiver=receiver)
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(report_conditions(url, self._list_conditions))
+            tasks.create_task(report_conditions(url, self._list_conditions, self._has_recovered))
             while True:
                 await self._has_events.wait()
                 self._has_events.clear()
@@ -141,22 +143,29 @@ class Notifier:
                     text=f"{kit.name} has received no model version for {delay:,.0f} s.",
                 )
             )
-        state_directory = self._path.parent
-        for replica in ConfigurationStore(self._kit_directory, state_directory).current.replicas:
+        self._unreachable_replicas = {}
+        for replica in ConfigurationStore(self._kit_directory, self._path.parent).current.replicas:
             try:
-                async with Transport(
-                    self._kit_directory, replica.url, state_directory
-                ) as transport:
-                    await transport.request("GET", "/healthz", timeout=PROBE_TIMEOUT)
-                self._outage_times.pop(replica.name, None)
+                await self._probe_replica(replica)
             except (FedspectraError, OSError) as error:
                 since = self._outage_times.setdefault(replica.name, int(time.time()))
                 text = f"{kit.name} cannot reach replica {replica.name} at {replica.url}."
                 if isinstance(error, OSError):  # The kit is unusable, as after its expiry.
                     text += f" {error}"
-                conditions.append(
-                    Notification(
-                        id=f"{replica.name}-down-since-{since}", event="replica_down", text=text
-                    )
-                )
+                notification_id = f"{replica.name}-down-since-{since}"
+                self._unreachable_replicas[notification_id] = replica
+                conditions.append(Notification(id=notification_id, event="replica_down", text=text))
         return conditions
+
+    async def _has_recovered(self, notification_id: str) -> bool:
+        if replica := self._unreachable_replicas.get(notification_id):
+            with contextlib.suppress(FedspectraError, OSError):
+                await self._probe_replica(replica)
+                return True
+        return False
+
+    async def _probe_replica(self, replica: ReplicaAddress) -> None:
+        """End the outage of `replica` if it answers within `PROBE_TIMEOUT`, or else raise."""
+        async with Transport(self._kit_directory, replica.url, self._path.parent) as transport:
+            await transport.request("GET", "/healthz", timeout=PROBE_TIMEOUT)
+        self._outage_times.pop(replica.name, None)

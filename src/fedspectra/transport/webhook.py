@@ -19,6 +19,7 @@ logger = logging.getLogger(__name__)
 
 CONFIRMATION_PERIOD = 30.0
 """A stall or an outage is reported once it has lasted this long, so that a restart is not."""
+_RECOVERY_POLL_COUNT = 30
 _REQUEST_TIMEOUT = aiohttp.ClientTimeout(total=10)
 _MIN_RETRY_DELAY, _MAX_RETRY_DELAY = 0.5, 60.0
 
@@ -63,10 +64,24 @@ async def deliver_notification(url: URL, notification: Notification) -> None:
 
 
 async def report_conditions(
-    url: URL, list_conditions: Callable[[], Awaitable[Iterable[Notification]]]
+    url: URL,
+    list_conditions: Callable[[], Awaitable[Iterable[Notification]]],
+    has_recovered: Callable[[str], Awaitable[bool]],
 ) -> NoReturn:
-    """Deliver each notification that `list_conditions` returns for `CONFIRMATION_PERIOD`."""
+    """Deliver each notification that `list_conditions` returns for `CONFIRMATION_PERIOD`.
+
+    Between two listings, `has_recovered` is polled with the id of each unconfirmed notification,
+    so that separate short outages do not count as one.
+    """
     due_times: dict[str, float] = {}
+
+    async def poll_recovery(key: str, deadline: float) -> None:
+        while time.monotonic() < deadline:
+            if await has_recovered(key):
+                del due_times[key]
+                return
+            await asyncio.sleep(CONFIRMATION_PERIOD / _RECOVERY_POLL_COUNT)
+
     async with asyncio.TaskGroup() as deliveries:
         while True:
             conditions, now = {each.id: each for each in await list_conditions()}, time.monotonic()
@@ -75,4 +90,9 @@ async def report_conditions(
                 if due_times[key] <= now:
                     due_times[key] = float("inf")
                     deliveries.create_task(deliver_notification(url, notification))
-            await asyncio.sleep(CONFIRMATION_PERIOD / 2)
+            keys = [key for key, due_time in due_times.items() if due_time < float("inf")]
+            deadline = time.monotonic() + CONFIRMATION_PERIOD / 2
+            async with asyncio.TaskGroup() as polls:
+                for key in keys:
+                    polls.create_task(poll_recovery(key, deadline))
+                await asyncio.sleep(CONFIRMATION_PERIOD / 2)

@@ -44,7 +44,9 @@ class Notifier:
     async def run(self) -> NoReturn:
         """Send notifications until cancelled. No round waits for them."""
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(report_conditions(self._url, self._list_conditions))
+            tasks.create_task(
+                report_conditions(self._url, self._list_conditions, self._has_recovered)
+            )
             while True:
                 await asyncio.sleep(_POLL_INTERVAL)
                 if self._is_sender() and self._replica.incidents.version > self._delivered_version:
@@ -100,6 +102,14 @@ class Notifier:
                 [], [*writes, Put(_RECEIVER_KEY, self._receiver)]
             )
 
+    async def _has_recovered(self, notification_id: str) -> bool:
+        for name, version in self._outage_versions.items():
+            is_match = _format_outage_id(name, version) == notification_id
+            if is_match and self._replica.health.is_healthy(name):
+                del self._outage_versions[name]
+                return True
+        return False
+
     async def _list_conditions(self) -> list[Notification]:
         replica, conditions = self._replica, []
         outage_versions, self._outage_versions = self._outage_versions, {}
@@ -133,9 +143,13 @@ class Notifier:
         }
         return conditions + [
             Notification(
-                id=f"{name}-down-at-version-{version}",
+                id=_format_outage_id(name, version),
                 event="replica_down",
                 text=f"Replica {name} is down, catching up, or cannot write to its disk.",
             )
             for name, version in self._outage_versions.items()
         ]
+
+
+def _format_outage_id(replica_name: str, version: int | None) -> str:
+    return f"{replica_name}-down-at-version-{version}"
