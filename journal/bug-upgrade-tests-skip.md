@@ -8,10 +8,19 @@ K48, found by a model reviewing the code.
   the way back run for both releases.
 - **Cost.** About 4 more minutes of one test worker.
 - **Tests.** `tests/upgrade/`.
-- **Still open,** expected to fail: the checker accepts altered reconciliation scores, and altered suspicions after
-  an upgrade (`tests/faults/test_checker_limits.py`). No test shows that local crashes keep the page cache.
-- **Why it stays open.** An independent recomputation is a second implementation of reconciliation, which has 2,400 lines of
-  float32 statistics that no specification fixes to the bit, and a second one of the detectors of rules 1 and 2. It was not attempted. The
-  harness runs the product's `verify` instead, which catches a replica with a wrong state, but not a wrong rule.
-- **Left to try.** After an upgrade, the checker needs no earlier detector if it starts its own from the first detector state of rules 3,
-  which is published. That needs a decoder from that state to the checker's records, and would still trust the migration. It was not written.
+
+## An upgraded consortium's suspicions
+
+- **Symptom.** The checker accepted any suspicion, flag and trust after a version of earlier rules.
+- **Fix.** It decodes the first detector state of the current rules into its own records, and continues from there. It still trusts
+  the versions of the earlier releases, and the one that migrates their state.
+- **Tests.** `tests/faults/test_documented_weights.py::test_suspicions_are_recomputed_from_the_first_state_after_earlier_rules`, and the
+  rolling upgrades in `tests/upgrade/test_replicas.py`.
+
+## Still open
+
+The checker accepts altered reconciliation scores (`tests/faults/test_checker_limits.py`, expected to fail). An independent recomputation
+is a second implementation of reconciliation, which has 2,400 lines of float32 statistics that no specification fixes to the bit. It was not
+attempted. The harness runs the product's `verify` instead, which catches a replica with a wrong state, but not a wrong rule.
+
+No test shows that local crashes keep the page cache.

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import json
 import random
 import time
@@ -13,6 +14,7 @@ from fedspectra.pki.tls import create_client_context
 from fedspectra.protocol.kit import read_kit
 from fedspectra.transport import ConnectionPool, Response
 from fedspectra.transport.configuration import ConfigurationStore
+from tests.faults.checker.weights import has_earlier_rules
 from tests.faults.history import FinalRead, HistoryWriter
 from tests.faults.recorder import format_replica, send_recorded_request
 
@@ -102,11 +104,15 @@ class Observer(DirectClient):
         await self.read_latest_version(replicas[0])
         await self.request(replicas[0], "/v1/status")
         latest_version = max([await self.read_latest_version(name) for name in replicas])
+        state_digests: dict[int, str | None] = {}
 
         async def read_versions(replica: str, first_version: int) -> None:
             for version in range(first_version, latest_version + 1, FINAL_READ_CONCURRENCY):
-                for part in ("manifest", "model"):
-                    await self.request(replica, f"/v1/versions/{version}/{part}")
+                manifest = await self.read_json(replica, f"/v1/versions/{version}/manifest")
+                await self.request(replica, f"/v1/versions/{version}/model")
+                if manifest.get("origin") == "training":
+                    digest = manifest["detector_state_digest"]
+                    state_digests[version] = None if has_earlier_rules(manifest) else digest
 
         await asyncio.gather(
             *(
@@ -115,6 +121,10 @@ class Observer(DirectClient):
                 for first_version in range(FINAL_READ_CONCURRENCY)
             )
         )
+        # The checker's detector continues from the first state after an upgrade.
+        for parent, version in itertools.pairwise(sorted(state_digests)):
+            if state_digests[version] and not state_digests[parent]:
+                await self.request(replicas[0], f"/v1/blobs/{state_digests[version]}")
 
     async def _observe_replica(self, replica: str) -> None:
         while True:

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import itertools
 
 import pytest
 
@@ -13,7 +12,6 @@ from tests.faults.cluster import create_policy, run_cluster
 from tests.faults.load import Workload
 from tests.faults.manual_rounds import create_settings
 from tests.faults.test_checker import Editor
-from tests.faults.test_documented_weights import create_stream_manifests, find_mismatches
 
 DIGEST_PROMISES = ("durable_versions", "identical_bytes")
 """Any edit of a manifest violates these, but a replica that computes a wrong score does not."""
@@ -53,18 +51,3 @@ def test_altered_score_violates_a_promise(original, tmp_path, source):
             writer.write_event(event)
     violations = check_history(Record(tmp_path))
     assert [each for each in violations if each.promise not in DIGEST_PROMISES]
-
-
-PUBLISHED_SUSPICIONS = pytest.mark.xfail(
-    reason="K48: the checker does not recompute suspicions after a version of earlier rules",
-    raises=AssertionError,
-    strict=True,
-)
-
-
-@pytest.mark.parametrize("first_rules", [3, pytest.param(2, marks=PUBLISHED_SUSPICIONS)])
-def test_altered_suspicion_is_a_mismatch(first_rules):
-    manifests = list(itertools.islice(create_stream_manifests(0), 5))
-    manifests[0]["weighting_rules"] = first_rules
-    manifests[-1]["contributors"][0]["suspicion"] += 1
-    assert any("suspicion" in each for each in find_mismatches(manifests))

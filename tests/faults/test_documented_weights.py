@@ -13,6 +13,7 @@ from tests.faults.checker.audit import compare_fields
 from tests.faults.checker.detector.specification import MULTIPLES
 from tests.faults.checker.weights import WeightModel
 from tests.faults.cohorts import create_rounds
+from tests.faults.history import compute_digest
 from tests.weighting.rounds import RANDOM_DROP, REPLAY, Consortium, create_policy
 
 
@@ -52,8 +53,9 @@ def encode_manifest(version, policy, accepted, revoked, contributors) -> dict:
     )
 
 
-def find_mismatches(manifests) -> Iterator[str]:
-    model = WeightModel()
+def find_mismatches(manifests, states=None) -> Iterator[str]:
+    """`states` has the detector states by digest, and is needed only after earlier rules."""
+    model = WeightModel(lambda digest: msgspec.json.decode(states[digest]))
     for manifest in manifests:
         expectations = model.compute_weights(manifest)
         for entry, expected in zip(manifest["contributors"], expectations, strict=True):
@@ -92,8 +94,11 @@ def test_documentation_gives_the_kind_of_lost_pairs():
     assert list(find_mismatches(manifests)) == []
 
 
-def create_stream_manifests(seed) -> Iterator[dict]:
-    """Banks with bursts of every statistic, pauses, clock jumps, repeats and account faults."""
+def create_stream_manifests(seed, states=None) -> Iterator[dict]:
+    """Banks with bursts of every statistic, pauses, clock jumps, repeats and account faults.
+
+    `states` receives each version's detector state, by digest.
+    """
     random, consortium = Random(seed), Consortium(8, seed)
     consortium.policy = create_policy(false_incident_rate=random.choice([0.2, 1, 5]))
     logs, phases = defaultdict(list), {}
@@ -110,7 +115,11 @@ def create_stream_manifests(seed) -> Iterator[dict]:
         contributors = consortium.run_round(
             contributions, accepted_baselines=accepted, revoked_clients=revoked
         )
-        yield encode_manifest(step + 1, consortium.policy, accepted, revoked, contributors)
+        manifest = encode_manifest(step + 1, consortium.policy, accepted, revoked, contributors)
+        if states is not None:
+            manifest["detector_state_digest"] = digest = compute_digest(consortium.state)
+            states[digest] = consortium.state
+        yield manifest
 
 
 def add_stream_evidence(contribution, phase, random, logs):
@@ -154,6 +163,17 @@ def test_documentation_gives_the_weights_of_streams(seed):
     entries = [entry for manifest in manifests for entry in manifest["contributors"]]
     assert len({entry["diagnosis"]["kind"] for entry in entries if entry["flagged"]}) >= 5
     assert any(0.01 < entry["trust"] < 1 and not entry["flagged"] for entry in entries)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_suspicions_are_recomputed_from_the_first_state_after_earlier_rules(seed):
+    states = {}
+    manifests = list(create_stream_manifests(seed, states))
+    for manifest in manifests[seed::8]:
+        manifest["weighting_rules"] = 2
+    assert list(find_mismatches(manifests, states)) == []
+    manifests[-1]["contributors"][0]["suspicion"] += 1
+    assert any("suspicion" in each for each in find_mismatches(manifests, states))
 
 
 def test_omitting_any_term_of_the_threshold_is_a_mismatch(monkeypatch):

@@ -16,7 +16,7 @@ SUSPICION_TOLERANCE = 1e-6
 
 
 def check_weights(record: Record) -> Iterator[str]:
-    model = WeightModel()
+    model = WeightModel(record.read_json)
     for manifest in record.iter_manifests():
         for entry, expected in zip(
             manifest["contributors"], model.compute_weights(manifest), strict=True

@@ -100,6 +100,8 @@ def check_traffic(record: Record) -> Iterator[str]:
             accepted.update([exchange.request] * (exchange.status == 200))
         elif exchange.path == "/v1/configuration" and exchange.request in configurations:
             continue  # The client passes on the bytes that a replica has served.
+        elif exchange.start >= record.final_read.time and exchange.path.startswith("/v1/blobs/"):
+            continue  # The observer reads a detector state.
         elif exchange.request or not REQUEST_WITHOUT_DATA.fullmatch(exchange.path):
             yield f"{exchange.client} sent an unexpected request to {exchange.path}"
     for digest in accepted:

@@ -2,7 +2,9 @@
 
 import math
 import statistics
+from collections.abc import Callable
 
+from tests.faults.checker.detector.published_state import decode_detector
 from tests.faults.checker.detector.rounds import Detector
 
 
@@ -16,15 +18,22 @@ def find_size_cap(sizes: list[float], max_size_share: float) -> float:
     return lower
 
 
+def has_earlier_rules(manifest: dict) -> bool:
+    """Return whether release 0.1 or 0.2 has weighed the training version of `manifest`."""
+    return "absent_account_counts" not in manifest or manifest.get("weighting_rules") == 2
+
+
 class WeightModel:
     """Replays the manifests in order, from version 1.
 
-    The checker lacks the detectors of earlier rules, so after such a version trust is as published.
+    The checker lacks the detectors of earlier rules, so the trust of their versions is as
+    published. So is that of the version that migrates their state, from which it continues.
     """
 
-    def __init__(self) -> None:
-        self._detector = Detector()
-        self._has_released_versions = False
+    def __init__(self, read_state: Callable[[str], dict]) -> None:
+        """`read_state` returns the published detector state with a given digest."""
+        self._read_state = read_state
+        self._detector: Detector | None = Detector()
         self._norms: dict[str, float] = {}
 
     def compute_weights(self, manifest: dict) -> list[dict[str, float]]:
@@ -35,7 +44,6 @@ class WeightModel:
         norms = {entry["client_id"]: entry["update_norm"] for entry in entries}
         positive = [n for n in (norms if manifest["version"] == 1 else self._norms).values() if n]
         is_released = "absent_account_counts" not in manifest
-        self._has_released_versions |= is_released or manifest.get("weighting_rules") == 2
         compute_median = statistics.median if is_released else statistics.median_low
         bound = settings["clip_multiple"] * compute_median(positive) if positive else math.inf
         self._norms |= norms
@@ -44,8 +52,11 @@ class WeightModel:
             counts = sizes + manifest["absent_account_counts"]
             cap = find_size_cap([count**0.5 for count in counts], settings["max_size_share"])
             sizes = [min(count**0.5, cap) for count in sizes]
-        if self._has_released_versions:
-            results = [{"trust": entry["trust"]} for entry in entries]
+        results = [{"trust": entry["trust"]} for entry in entries]
+        if has_earlier_rules(manifest):
+            self._detector = None
+        elif self._detector is None:
+            self._detector = decode_detector(self._read_state(manifest["detector_state_digest"]))
         else:
             results = self._detector.assess_round(manifest)
         masses = []

@@ -38,12 +38,12 @@ class Bank(EvidenceRecord):
 
 
 class Detector:
-    """Replays the manifests in order, from version 1."""
+    """Replays the manifests in order, by default from version 1."""
 
-    def __init__(self) -> None:
-        self._banks: dict[str, Bank] = {}
-        self._revoked_banks: dict[str, Bank] = {}
-        self._time = 0
+    def __init__(self, banks=(), revoked_banks=(), time: int = 0) -> None:
+        self._banks: dict[str, Bank] = dict(banks)
+        self._revoked_banks: dict[str, Bank] = dict(revoked_banks)
+        self._time = time
 
     def assess_round(self, manifest: dict) -> list[dict[str, float]]:
         """Return each contributor's `suspicion`, `flagged` and `trust`."""
