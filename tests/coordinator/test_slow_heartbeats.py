@@ -44,3 +44,17 @@ async def test_replica_with_a_slow_disk_reads_the_heartbeat_of_a_peer_that_has_b
         monkeypatch.setattr(monitor.load, "is_disk_bound", lambda: True)
         await cluster.start_replicas(2)
         await wait_until(lambda: monitor.is_healthy(name))
+
+
+async def test_replica_with_a_slow_disk_notices_a_stopped_peer_without_a_heartbeat(
+    tmp_path, monkeypatch
+):
+    monkeypatch.setattr(SlownessTracker, "_find_cause", lambda *_: None)
+    async with run_cluster(tmp_path, {"a": 1}, 3) as cluster:
+        monitor, name = cluster.replicas[0].health, cluster.addresses[2].name
+        await wait_until(lambda: monitor.is_healthy(name))
+        monkeypatch.setattr(health, "_DISK_BOUND_HEARTBEAT_INTERVAL", 100 * TIMEOUT)
+        monkeypatch.setattr(monitor, "_is_excluded", lambda: False)
+        monkeypatch.setattr(monitor.load, "is_disk_bound", lambda: True)
+        await cluster.stop_replicas(2)
+        await wait_until(lambda: not monitor.is_healthy(name))

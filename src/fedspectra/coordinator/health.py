@@ -70,7 +70,10 @@ class HealthMonitor:
     def is_healthy(self, name: str) -> bool:
         """Return whether the replica has recently said that it is ready, and is not slow."""
         is_alive = self._missed_counts.get(name, _MISSED_HEARTBEAT_LIMIT) < _MISSED_HEARTBEAT_LIMIT
-        return is_alive and self.heartbeats[name].can_aggregate and not self.get_slow_cause(name)
+        # Slow disks delay the heartbeats that would show an outage by minutes.
+        if not is_alive or (self._has_failed_probe(name) and self.load.is_disk_bound()):
+            return False
+        return self.heartbeats[name].can_aggregate and not self.get_slow_cause(name)
 
     def get_slow_cause(self, name: str) -> str | None:
         """Return why the replica is much slower than the others, or None if it is not."""
@@ -143,6 +146,10 @@ class HealthMonitor:
                 if self._record_ready_peers():
                     break  # Only an exchange reads that peer's new heartbeat.
                 await asyncio.sleep(_HEARTBEAT_INTERVAL)
+
+    def _has_failed_probe(self, name: str) -> bool:
+        link = self.load.links.get(name)
+        return link is not None and not link.report and self.releases[name] != FIRST_RELEASE
 
     def _is_delayed_by_disks(self) -> bool:
         return self.load.is_disk_bound() and not self._is_excluded()

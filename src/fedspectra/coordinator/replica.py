@@ -231,6 +231,7 @@ class Replica:
                 self.is_ready,
                 self._list_unwritable_replicas(),
                 self.member.has_quota_alarm,
+                self.store.disk.lost_names,
             ),
             replicas=replicas,
             clients=clients,

@@ -1,6 +1,6 @@
 """Describing the current round for operators."""
 
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
 
 from fedspectra.coordinator.rounds.sealing import SealDecision, find_overdue_clients
 from fedspectra.coordinator.rounds.state import RoundState
@@ -24,10 +24,12 @@ def describe_round(
     has_majority: bool,
     unwritable_replicas: Sequence[str] = (),
     has_quota_alarm: bool = False,
+    lost_digests: Container[str] = (),
 ) -> RoundStatus:
     """Return the status of the round in `state`, `elapsed` seconds after its start.
 
     `unwritable_replicas` are those whose failing disks leave too few replicas to store a file.
+    `lost_digests` are the files that no replica has.
     """
     counts, enrolled = state.account_counts, max(state.enrolled_account_count, 1)
     missing = sorted(counts.keys() - state.updates.keys(), key=lambda key: (-counts[key], key))
@@ -45,6 +47,9 @@ def describe_round(
 
     phase = "pacing" if elapsed < 0 and decision.phase != "aggregating" else decision.phase
     remaining = max(decision.due - elapsed, 0.0)
+    header = state.head.header
+    inputs = {"detector": header.detector_state_digest, "optimizer": header.optimizer_state_digest}
+    lost_inputs = [name for name, digest in inputs.items() if digest in lost_digests]
     if has_quota_alarm:
         reason = QUOTA_REASON
     elif not has_majority:
@@ -56,6 +61,11 @@ def describe_round(
         )
     elif phase == "pacing":
         reason = f"The round starts in {-elapsed:.0f} s."
+    elif phase == "aggregating" and lost_inputs:
+        reason = (
+            f"The round cannot be aggregated, because no replica has the {lost_inputs[0]} state of "
+            f"version {header.version}. Stop the replicas, and run `fedspectra restore`."
+        )
     elif phase == "aggregating":
         reason = f"The round is sealed, and its {len(state.updates)} updates are being aggregated."
     elif not counts:

@@ -12,7 +12,13 @@ from fedspectra.coordinator.etcd.decisions import (
 )
 from fedspectra.coordinator.etcd.failures import FailureRecord
 from fedspectra.coordinator.etcd.member_rule import ClusterMember
-from fedspectra.coordinator.etcd.status import EpochTerm, MemberData, MemberState, describe_member
+from fedspectra.coordinator.etcd.status import (
+    EpochTerm,
+    MemberData,
+    MemberState,
+    MemberStatus,
+    describe_member,
+)
 from fedspectra.coordinator.etcd.wal import NO_LOG, LogPosition, LogSummary
 from fedspectra.protocol.configuration import Configuration
 from tests.faults.model.first_release import convert_status
@@ -96,3 +102,19 @@ def test_rolled_back_founder_does_not_start_alone_beside_a_joiner_of_the_confirm
     }
     decision = decide_start("0", statuses, create_configuration(5), awaits_silent_replicas=False)
     assert isinstance(decision, Wait)
+
+
+@pytest.mark.parametrize(
+    ("own_epoch", "peer_epoch", "is_first_release", "expected"),
+    [(1, 1, True, Follow), (0, 0, True, Wait), (0, 1, True, Wait), (1, 1, False, Wait)],
+)
+def test_leader_without_a_configuration_is_followed_only_on_release_0_1_in_the_same_restore(
+    own_epoch, peer_epoch, is_first_release, expected
+):
+    peer = create_status(create_data(90, peer_epoch), has_leader=True)
+    if is_first_release:
+        peer = MemberStatus(epoch=peer_epoch, is_voting=True, has_leader=True)
+    statuses = {"0": create_status(create_data(90, own_epoch)), "1": peer, "2": peer}
+    configuration = Configuration(replicas=create_configuration(3).replicas, sequence=1)
+    decision = decide_start("0", statuses, configuration, awaits_silent_replicas=False)
+    assert isinstance(decision, expected)

@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from fedspectra.coordinator.storage.peers import BlobNotFoundError
 from fedspectra.protocol.wire import (
     MODEL_LENGTH_HEADER,
     RejectedError,
@@ -11,6 +12,7 @@ from fedspectra.protocol.wire import (
 )
 from tests.coordinator.cluster import run_cluster
 from tests.coordinator.restore.steps import open_operator
+from tests.polling import wait_until
 
 BANKS = {"a": 98, "b": 1, "c": 1}
 OPTIONS = {"round_deadline": 0.0}
@@ -110,3 +112,49 @@ async def test_base_before_a_rollback_never_counts_if_the_previous_policy_is_los
         await restart_without_manifests(cluster, 2)
         assert await get_rejection(cluster, "c", 2) == ("pending", None)
         assert (await cluster.run_round(3, "a")).policy.rounds.staleness_limit == 8
+
+
+async def test_bundle_of_a_version_with_a_lost_manifest_has_its_model_and_no_entry(tmp_path):
+    async with run_cluster(tmp_path, {"a": 1}) as cluster:
+        await cluster.run_round(0, "a")
+        await cluster.run_round(1, "a")
+        await restart_without_manifests(cluster, 1)
+        response = await cluster.request("a", "GET", "/v1/versions/1/bundle")
+        model_length = int(response.headers[MODEL_LENGTH_HEADER])
+        assert response.body[:model_length] == await cluster.replicas[0].chain.read_model(1)
+        assert decode_message(response.body[model_length:], VersionNotice).entry is None
+
+
+async def test_lost_manifest_of_the_latest_rollback_delays_no_start(tmp_path):
+    async with run_cluster(tmp_path, BANKS, **OPTIONS) as cluster:
+        expected = (await cluster.run_round(0, "a")).policy
+        async with open_operator(cluster) as operator:
+            await operator.roll_back(0)
+        await restart_without_manifests(cluster, 2)
+        assert (await get_rejection(cluster, "c", 1))[0] in ("pending", "stale")
+        assert (await cluster.run_round(2, "a")).policy == expected
+
+
+async def test_lost_policy_change_with_an_equal_digest_is_not_replaced_by_its_parent(tmp_path):
+    async with run_cluster(tmp_path, BANKS, **OPTIONS) as cluster:
+        policy, chain = (await cluster.run_round(0, "a")).policy, cluster.replicas[0].chain
+        async with open_operator(cluster) as operator:
+            await operator.set_policy(
+                replace(policy, weighting=replace(policy.weighting, max_size_share=0.77))
+            )
+        parent, header = await chain.read_header(1), await chain.read_header(2)
+        assert header.policy_digest == parent.policy_digest
+        (cluster.get_data_directory(0) / "blobs" / header.manifest_digest).unlink()
+        with pytest.raises(BlobNotFoundError):
+            await chain._read_header_policy(header)
+
+
+async def test_status_names_a_lost_detector_state_that_halts_the_round(tmp_path):
+    async with run_cluster(tmp_path, {"a": 1}) as cluster:
+        digest = (await cluster.run_round(0, "a")).detector_state_digest
+        await cluster.stop_replicas(0)
+        (cluster.get_data_directory(0) / "blobs" / digest).unlink()
+        await cluster.start_replicas(0)
+        await cluster.submit("a", 1)
+        expected = "no replica has the detector state of version 1"
+        await wait_until(lambda: expected in cluster.replicas[0].get_status().round.reason)

@@ -89,7 +89,9 @@ async def get_bundle(context: ApiContext, request: Request) -> Response:
         await chain.read_model(version),
     )
     if not is_latest:
-        entry = await chain.read_entry(version, client_id)
+        entry = None
+        with contextlib.suppress(BlobNotFoundError):  # The model is usable without its manifest.
+            entry = await chain.read_entry(version, client_id)
     if entry is None and request.path_parameters["version"] == "next" and "round" in request.query:
         counting_version = chain.find_version_of_round(get_number(request, "round"))
         with contextlib.suppress(BlobNotFoundError):  # The bank would otherwise wait forever.

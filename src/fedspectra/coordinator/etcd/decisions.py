@@ -133,7 +133,7 @@ def _decide_within_history(
         # Without a `latest_change`, the data is unreadable, and `decide_rejoin` judges it.
         if statuses[name].latest_change and has_later_data(statuses[name], statuses[peer]):
             return Wait(_describe_later_data([name]))
-        if configuration.sequence and not statuses[peer].configuration_sequence:
+        if configuration.sequence and _may_lead_new_cluster(statuses[name], statuses[peer]):
             return Wait(f"{peer} has not saved any configuration, and may lead another cluster")
         return Follow(peer, statuses[peer])
     is_new = not (statuses[name].has_log or configuration.sequence)
@@ -166,6 +166,15 @@ def _decide_within_history(
         if not is_founder and (sets := find_blocking_sets(name, *counted, unannounced_names)):
             return Unblock(tuple(sets))
     return Wait(_describe_halt(statuses, silent_names, epoch))
+
+
+def _may_lead_new_cluster(own: MemberStatus, peer: MemberStatus) -> bool:
+    """Return whether `peer` may be one of the initial replicas, and have started on an empty disk.
+
+    Release 0.1 saves no configuration, but the epoch of a restore also identifies a cluster.
+    """
+    is_earlier_release = peer.full_quorum_position is None
+    return not (peer.configuration_sequence or (is_earlier_release and 0 < own.epoch == peer.epoch))
 
 
 def _list_unannounced_names(name: str, statuses: Mapping[str, MemberStatus]) -> list[str]:

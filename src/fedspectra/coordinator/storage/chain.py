@@ -319,16 +319,16 @@ class VersionChain:
         return await self._read_header_policy(header)
 
     async def _read_header_policy(self, header: VersionHeader) -> Policy:
-        """Return the policy of `header`. A training round keeps that of its parent version."""
+        """Return the policy of `header`. If its manifest is lost, an ancestor's may have it."""
         while True:
             try:
                 return (await self._read_outline(header))[0]
             except BlobNotFoundError:
-                if header.origin != "training" or header.parent_header_digest is None:
+                if header.parent_header_digest is None:
                     raise
                 content = await self._store.read_blob(header.parent_header_digest)
                 parent = decode_message(content, VersionHeader)
-                if parent.policy_digest != header.policy_digest:
+                if not _has_parent_policy(header, parent):
                     raise
                 header = parent
 
@@ -400,3 +400,16 @@ class VersionChain:
                 round(math.expm1(min(size, 40))) if (size := outline.scores.accounts) else None,
             )
         return manifest.policy, entries
+
+
+def _has_parent_policy(header: VersionHeader, parent: VersionHeader) -> bool:
+    """Return whether the two headers prove equal policies. `policy_digest` omits some settings.
+
+    Only `set-policy` changes one. It has the origin "rollback", and keeps the model and momentum.
+    """
+    may_be_policy_change = (
+        header.origin == "rollback"
+        and header.model_digest == parent.model_digest
+        and header.optimizer_state_digest == parent.optimizer_state_digest
+    )
+    return header.policy_digest == parent.policy_digest and not may_be_policy_change
