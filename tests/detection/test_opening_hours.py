@@ -58,20 +58,7 @@ def test_staggered_opening_hours_are_no_incident(hours):
     assert list_incident_kinds(hours) == set()
 
 
-@pytest.mark.parametrize(
-    "offset",
-    [
-        0,
-        pytest.param(
-            1200,
-            marks=pytest.mark.xfail(
-                reason="Staggered long exports: each offset absorbs its lead, so the time stands",
-                raises=AssertionError,
-                strict=True,
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("offset", [0, 1200])
 def test_dead_feed_among_hourly_exports_is_stale(offset):
     """Bank `n` exports `n * offset` seconds after each hour, and bank 0 stops after 8 hours."""
     state, reports = create_initial_state(), {}

@@ -41,6 +41,13 @@ class FeedClock(Message, frozen=True, kw_only=True, omit_defaults=True):
     """The bank's last `FeedStatus.latest_time`."""
     offset: int | None = None
     """The usual value of `latest_time` minus the consortium's clock, just after a delivery."""
+    advances: tuple[int, ...] = ()
+    """The last increases of `latest_time`."""
+    phase_lead: int = 0
+    """The part of `offset`, up to one export period, by which the feed delivers before the median
+    feed. It counts for the consortium's time, which staggered exports could not move otherwise."""
+    lag: int = 0
+    """How far the last delivery that was not shifted was behind `offset`."""
     jump: int = 0
     """The bank's last `FeedStatus.clock_jump`."""
     has_delivered: bool = False
@@ -52,13 +59,20 @@ class FeedClock(Message, frozen=True, kw_only=True, omit_defaults=True):
     """Whether the last delivery's offset differs from the usual one by its jump."""
     last_shift: int = 0
     """While `is_shifted`: that difference."""
+    net_jump: int = 0
+    """While `is_shifted`: the sum of the jumps from the one that began it, without routine ones."""
     interrupted_shift: int = 0
     """While `is_shifted`: the `last_shift` before a further jump back, such as a backfill."""
+    absorbed_shift: int = 0
+    """How far `offset` has followed the last jump forward that was not routine."""
     has_partial_shift: bool = False
     """The feed is ahead after a jump forward, and exports more often than the consortium's time
     advances. Only its last delivery before each advance shows the whole shift."""
     max_pause: int = 0
     """The bank's last `FeedStatus.max_pause`, if it had one."""
+    has_passed_night: bool = False
+    """The time rose by `MIN_NIGHT_SECONDS` between two reports since `latest_time` last changed.
+    A change in the last report does not reset it yet."""
     has_routine_jump: bool = False
     """`jump` is a routine pause during which the time mostly stood. Its shift is no evidence."""
     has_unconfirmed_lead: bool = False
@@ -89,12 +103,21 @@ def observe_feed(
         has_jumped=previous.jump != feed.clock_jump,
     )
     pause = now - previous.delivered_at
+    advance = (feed.latest_time or 0) - (previous.latest_time or 0)
+    if clock.has_advanced and advance > 0:
+        clock = replace(clock, advances=(*clock.advances, advance)[-_PAUSE_COUNT:])
     if feed.max_pause is not None:
         clock = replace(clock, max_pause=feed.max_pause)
+    has_passed_night = now - previous.reported_at >= MIN_NIGHT_SECONDS or (
+        previous.has_passed_night and not previous.has_advanced
+    )
+    clock = replace(clock, has_passed_night=has_passed_night)
     if clock.has_jumped:
-        is_routine = max(MIN_NIGHT_SECONDS, 2 * pause) <= clock.jump <= previous.max_pause
+        min_jump = max(MIN_NIGHT_SECONDS, 0 if has_passed_night else 2 * pause)
+        is_routine = min_jump <= clock.jump <= previous.max_pause and not feed.is_unusual_jump
         is_faulty = previous.is_shifted and not previous.has_routine_jump
-        clock = replace(clock, has_routine_jump=is_routine and not is_faulty)
+        net_jump = is_faulty * clock.net_jump + (not is_routine) * clock.jump
+        clock = replace(clock, has_routine_jump=is_routine and not is_faulty, net_jump=net_jump)
     period = median_low(clock.pauses) if len(clock.pauses) > 1 else INITIAL_PERIOD
     if clock.has_delivered:
         is_faulty = clock.is_shifted and not (clock.has_routine_jump or previous.has_routine_jump)
@@ -118,6 +141,16 @@ def observe_feed(
     if previous.reported_at <= previous.delivered_at:
         # Among slower exports, the time advances in one step over several of this feed's periods.
         period *= 1 + clock.early_delivery_count
+    if clock.has_routine_jump and routine_pause < MIN_NIGHT_SECONDS <= now - previous.reported_at:
+        # The time has only now passed the night after which this feed had already delivered.
+        pause = max(previous.reported_at - previous.delivered_at, 0)
+        clock = replace(clock, delivered_at=now - pause)
+    if clock.latest_time is not None and clock.offset is not None:
+        # The next export is due one period after the time that the last one has reached.
+        lead = clock.latest_time - clock.offset - clock.delivered_at
+        if not (clock.is_shifted and clock.has_routine_jump):
+            lead = min(lead, 0)
+        period += max(lead + clock.phase_lead, 0)
     overdue = min(pause - period - routine_pause, now - previous.reported_at, MAX_ROUND_SECONDS)
     if overdue <= 0:
         return clock, None
@@ -144,7 +177,7 @@ def advance_time(now: int, clocks: Iterable[FeedClock]) -> int:
         )
         jumped_count += has_jumped
         if not clock.is_shifted:
-            (jumped_times if has_jumped else times).append(time)
+            (jumped_times if has_jumped else times).append(time + clock.phase_lead)
             is_live = clock.has_advanced or now - clock.delivered_at <= INITIAL_PERIOD
             live_count += is_live and not has_jumped
     # The time never goes back, so it follows a jump only if most of the live feeds have made it.
@@ -160,6 +193,11 @@ def _is_explained_by_jump(clock: FeedClock, shift: int) -> bool:
 def _is_shifted(clock: FeedClock, shift: int, pause: int) -> bool:
     """Return whether a delivery is shifted, whose offset differs by `shift` from the usual one,
     and which came `pause` seconds after the previous one."""
+    # A shifted clock's offset does not follow the time, so a correction can leave a difference.
+    has_moved = abs(shift - clock.last_shift - clock.jump) <= abs(clock.jump) / 2
+    is_undone = clock.has_jumped and not clock.has_routine_jump and abs(clock.net_jump) <= _JITTER
+    if clock.is_shifted and is_undone and has_moved:
+        return False
     # The first deliveries may all have been late, so their offset is not yet the usual one.
     has_jumped = clock.has_jumped and len(clock.pauses) >= _SETTLED_PAUSE_COUNT
     if clock.has_jumped and not has_jumped:
@@ -169,6 +207,10 @@ def _is_shifted(clock: FeedClock, shift: int, pause: int) -> bool:
             return True
         if clock.last_shift < 0 <= clock.jump:
             return False
+        if clock.jump < 0 < clock.last_shift and abs(shift) <= INITIAL_PERIOD:
+            return False
+        if _is_early_shift_forward(clock, shift):
+            return True
     period = median_low(clock.pauses or (0,))
     # The jump that the bank measures includes a pause without a backlog. Forward, a lost long
     # export that is followed by an early one would fit that too.
@@ -177,7 +219,9 @@ def _is_shifted(clock: FeedClock, shift: int, pause: int) -> bool:
         and (shift < 0 or period <= _JITTER)
         and abs(shift + max(pause - period, 0) - clock.jump) < abs(shift) / 3
     )
-    is_explained = has_jumped and (_is_explained_by_jump(clock, shift) or includes_pause)
+    # `offset` is that of the earliest deliveries, so a later one shows less than a jump forward.
+    lag = min(max(clock.jump - shift, 0), max(clock.lag, clock.phase_lead)) if shift > 0 else 0
+    is_explained = has_jumped and (_is_explained_by_jump(clock, shift + lag) or includes_pause)
     # After a jump to the true time, the order of long exports can still leave one period.
     # That order also doubles some pauses, and with them their median.
     has_returned = (
@@ -204,6 +248,23 @@ def _is_shifted(clock: FeedClock, shift: int, pause: int) -> bool:
         return is_within_period and not clock.has_jumped
     # Missing rows are a jump forward too, but do not shift the clock.
     return is_within_period and has_jumped and clock.jump < 0
+
+
+def _is_early_shift_forward(clock: FeedClock, shift: int) -> bool:
+    """Return whether a new jump before `_SETTLED_PAUSE_COUNT` pauses explains a positive `shift`.
+
+    The delivery before it must have kept the time's pace. Otherwise it may have been a part of the
+    history, and the jump the gap between that and the live rows.
+    """
+    if len(clock.advances) < 3 or not clock.pauses:
+        return False
+    time_step = max(clock.pauses)
+    max_error = time_step if time_step > _JITTER else 0
+    return (
+        clock.advances[-2] <= time_step + _JITTER
+        and min(shift, clock.jump) >= MIN_SHIFT + max_error
+        and abs(shift - clock.jump) <= max(max_error, shift / 3)
+    )
 
 
 def _has_partial_shift(clock: FeedClock, shift: int, pause: int, early_count: int) -> bool:
@@ -249,12 +310,17 @@ def align_clock(clock: FeedClock, now: int) -> FeedClock:
     if clock.offset is None:
         return replace(clock, offset=clock.latest_time - now)
     shift = clock.latest_time - now - clock.offset
-    offset = clock.offset
-    if clock.is_shifted and clock.has_routine_jump and not clock.has_jumped:
+    if clock.has_routine_jump and (clock.is_shifted or clock.has_jumped or clock.has_passed_night):
         # The time has followed the banks that open later, or will not follow them any more.
-        is_final = now - (clock.shift_counted_at or 0) >= MIN_NIGHT_SECONDS
-        if is_final or shift < MIN_SHIFT:
-            clock, offset, shift = replace(clock, is_shifted=False), offset + shift, 0
+        is_final = clock.is_shifted and now - (clock.shift_counted_at or 0) >= MIN_NIGHT_SECONDS
+        if (is_final and not clock.has_jumped) or 2 * shift < clock.jump:
+            return _move_offset(clock, shift, shift)
+    if clock.has_jumped and not clock.has_routine_jump:
+        absorbed_shift, clock = clock.absorbed_shift, replace(clock, absorbed_shift=0)
+        # The correction of a shift that was taken for the feed's usual offset is no fault.
+        is_undone = abs(clock.jump + absorbed_shift) <= max(absorbed_shift / 3, clock.phase_lead)
+        if is_undone and min(absorbed_shift, -clock.jump) >= MIN_SHIFT and not clock.is_shifted:
+            return _move_offset(clock, shift, -absorbed_shift)
     clock = replace(clock, has_partial_shift=_has_partial_shift(clock, shift, pause, early_count))
     if _is_shifted(clock, shift, pause):
         interrupted_shift = clock.interrupted_shift
@@ -275,11 +341,23 @@ def align_clock(clock: FeedClock, now: int) -> FeedClock:
         return replace(clock, has_unconfirmed_lead=True)
     # A feed can be late for a while, but not early. Following jitter would let all offsets drift.
     step = 0 if abs(shift) <= _JITTER or clock.has_partial_shift else max(shift, -_OFFSET_STEP)
+    if clock.jump >= MIN_SHIFT and not clock.has_routine_jump:
+        clock = replace(clock, absorbed_shift=min(max(clock.absorbed_shift + step, 0), clock.jump))
+    return _move_offset(clock, shift, step)
+
+
+def _move_offset(clock: FeedClock, shift: int, step: int) -> FeedClock:
+    """Return `clock` unshifted, after a delivery with `shift` that moves `offset` by `step`."""
+    assert clock.offset is not None
+    # The largest advance may be a backlog, and the small ones further files of an export.
+    export_period = max(sorted(clock.advances)[:-1], default=0)
     return replace(
         clock,
         is_shifted=False,
         last_shift=0,
         interrupted_shift=0,
         has_unconfirmed_lead=False,
-        offset=offset + step,
+        offset=clock.offset + step,
+        lag=max(step - shift, 0),
+        phase_lead=min(max(clock.phase_lead + step, 0), export_period),
     )

@@ -45,6 +45,7 @@ class Feed(Schema):
     window_start: int
     latest_time: int | None = None
     clock_jump: int = 0
+    is_unusual_jump: bool = False
     max_pause: int | None = None
     has_baseline: bool = True
     corrections: Annotated[tuple[tuple[int, int, float], ...], Meta(max_length=16)] = ()

@@ -78,6 +78,17 @@ class Calendar(msgspec.Struct, frozen=True):
         """Return the number of empty slots that is routine from each interval between `edges`."""
         return 1.5 * self.pauses[_locate_slots(edges)[1]]
 
+    def is_unusual_gap(self, start: float, end: float) -> bool:
+        """Return whether the empty time from `start` to `end` is not the routine pause near it.
+
+        It is not if it skips business hours, and yet leaves a quarter of that pause out.
+        """
+        slot_count = int(np.clip((end - start) / SLOT_SECONDS, 1, MAX_SLOT_COUNT))
+        edges = start + SLOT_SECONDS * np.arange(slot_count + 1.0)
+        busy_count = np.count_nonzero(self.predict_row_counts(edges) >= 1)
+        pause = self.pauses[_locate_slots(edges)[1][0]]
+        return bool(busy_count >= _SHIFT_RADIUS and slot_count - busy_count < 0.75 * pause)
+
 
 def _locate_slots(edges: Float64Array) -> tuple[NDArray[np.intp], NDArray[np.intp]]:
     """Return 1 at the weekend or else 0, and the slot of the day, of each interval's middle."""

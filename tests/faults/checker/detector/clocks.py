@@ -17,8 +17,14 @@ class Clock:
     previous_feed: dict = field(default_factory=dict)
     has_delivered: bool = False
     offset: int | None = None
+    advances: list[int] = field(default_factory=list)
+    phase: int = 0
+    lag: int = 0
+    absorbed_shift: int = 0
+    has_passed_night: bool = False
     is_shifted: bool = False
     last_shift: int = 0
+    net_jump: int = 0
     interrupted_shift: int = 0
     is_partial: bool = False
     max_pause: int = 0
@@ -31,13 +37,22 @@ class Clock:
     ) -> dict | None:
         """Return `interval` with the report's weight and scores, or None if it is no evidence."""
         pause, absence = now - self.delivered_at, now - self.reported_at
+        times = {each.get("latest_time") for each in (self.previous_feed, self.feed)}
+        has_advanced = len(times) == 2 and self.previous_feed.get("latest_time") is not None
         self.previous_feed, self.feed, self.reported_at = self.feed, feed, now
         self.has_delivered = has_delivered or feed.get("max_pause") is None
         period = statistics.median_low(self.pauses) if len(self.pauses) >= 2 else 3600
         was_routine, jump = self.is_routine, feed.get("clock_jump", 0)
+        self.has_passed_night = absence >= 14_400 or (self.has_passed_night and not has_advanced)
         if jump != self.previous_feed.get("clock_jump", 0):
-            is_night = jump >= 14_400 and 2 * pause <= jump <= self.max_pause
+            is_night = 14_400 <= jump <= self.max_pause and not feed.get("is_unusual_jump")
+            is_night &= self.has_passed_night or jump >= 2 * pause
             self.is_routine = is_night and (was_routine or not self.is_shifted)
+            self.net_jump *= self.is_shifted and not was_routine
+            self.net_jump += 0 if is_night else jump
+        earlier, later = (each.get("latest_time") for each in (self.previous_feed, feed))
+        if None not in (earlier, later) and later > earlier:
+            self.advances = [*self.advances, later - earlier][-5:]
         self.max_pause = self.max_pause if feed.get("max_pause") is None else feed["max_pause"]
         if self.has_delivered and self.is_shifted and not (was_routine or self.is_routine):
             start_time = interval["start_time"]
@@ -60,6 +75,13 @@ class Clock:
             }
         routine = max(feed["max_pause"], self.longest_pause * (feed.get("latest_time") is None))
         period *= 1 + self.early_count * (absence >= pause)
+        if self.is_routine and routine < 14_400 <= absence:
+            self.delivered_at = min(self.delivered_at + absence, now)
+            pause = now - self.delivered_at
+        if self.read_time() is not None:
+            lead = self.read_time() - self.delivered_at
+            lead = lead if self.is_shifted and self.is_routine else min(lead, 0)
+            period += max(self.phase + lead, 0)
         if (overdue := min(pause - period - routine, absence, 3600)) <= 0:
             return None
         end_time = interval["end_time"] and interval["end_time"] + pause
@@ -102,11 +124,21 @@ class Clock:
             return
         shift, jump = self.feed["latest_time"] - now - self.offset, self.feed.get("clock_jump", 0)
         is_changed = jump != self.previous_feed.get("clock_jump", 0)
-        is_unchanged_night = self.is_shifted and self.is_routine and not is_changed
-        if is_unchanged_night and (shift < 2700 or now - self.shift_counted_at >= 14_400):
-            self.is_shifted, self.offset, shift = False, self.offset + shift, 0
+        if self.is_routine and (self.is_shifted or is_changed or self.has_passed_night):
+            is_held = self.is_shifted and not is_changed
+            has_expired = is_held and now - self.shift_counted_at >= 14_400
+            if has_expired or shift < jump / 2:
+                self.move_offset(shift, shift)
+                return
+        if is_changed and not self.is_routine:
+            absorbed, self.absorbed_shift = self.absorbed_shift, 0
+            is_large = absorbed >= 2700 and jump <= -2700 and not self.is_shifted
+            if is_large and abs(jump + absorbed) <= max(absorbed / 3, self.phase):
+                self.move_offset(shift, -absorbed)
+                return
         has_jumped = is_changed and len(self.pauses) >= 4
-        is_explained = has_jumped and abs(shift - jump) < abs(shift) / 3
+        whole = min(jump, shift + max(self.lag, self.phase)) if 0 < shift < jump else shift
+        is_explained = has_jumped and abs(whole - jump) < abs(whole) / 3
         period = statistics.median_low(self.pauses) if self.pauses else 0
         if has_jumped and shift * jump > 0 and (shift < 0 or period <= 900):
             is_explained |= abs(shift + max(pause - period, 0) - jump) < abs(shift) / 3
@@ -129,9 +161,19 @@ class Clock:
         if self.is_shifted and not is_kept and is_smaller and distance <= 900 and not is_resumed:
             is_large = False
         if is_changed and len(self.pauses) < 4:
+            if self.pauses and len(self.advances) >= 3:
+                error = (longest := max(self.pauses)) * (longest > 900)
+                is_large |= (
+                    self.advances[-2] <= longest + 900
+                    and min(shift, jump) >= 2700 + error
+                    and abs(shift - jump) <= max(error, shift / 3)
+                )
+            is_large &= not (self.is_shifted and jump < 0 < self.last_shift and abs(shift) <= 3600)
             is_large |= max(jump, shift) <= -2700 and abs(shift - jump) <= max(3600, -shift / 3)
             is_large &= not (self.is_shifted and self.last_shift < 0 and jump >= 0)
         if self.is_shifted and is_changed:
+            has_moved = abs(shift - self.last_shift - jump) <= abs(jump) / 2
+            is_large &= not (has_moved and abs(self.net_jump) <= 900 and not self.is_routine)
             is_further = jump < 0 and shift + 2700 <= -abs(self.last_shift)
             self.interrupted_shift = (interrupted or self.last_shift) * is_further
         self.last_shift = shift
@@ -144,8 +186,16 @@ class Clock:
         self.interrupted_shift = 0
         is_far = len(self.pauses) >= 4 and shift > 86_400 + 2 * self.longest_pause
         self.is_waiting = is_far and not self.is_waiting
-        if not (self.is_waiting or self.is_partial) and abs(shift) > 900:
-            self.offset += max(shift, -60)
+        if not self.is_waiting:
+            step = max(shift, -60) * (abs(shift) > 900 and not self.is_partial)
+            if jump >= 2700 and not self.is_routine:
+                self.absorbed_shift = min(max(self.absorbed_shift + step, 0), jump)
+            self.move_offset(shift, step)
+
+    def move_offset(self, shift: int, step: int) -> None:
+        self.is_shifted, self.is_waiting, self.interrupted_shift = False, False, 0
+        self.offset, self.lag = self.offset + step, max(step - shift, 0)
+        self.phase = min(max(self.phase + step, 0), sorted([0, 0, *self.advances])[-2])
 
 
 def list_counted_times(clocks: list[Clock], now: int) -> list[int]:
@@ -153,4 +203,5 @@ def list_counted_times(clocks: list[Clock], now: int) -> list[int]:
     clocks = [clock for clock in clocks if clock.read_time() is not None]
     others = [clock for clock in clocks if not clock.has_jumped_ahead(now)]
     is_common = len(clocks) - len(others) > sum(clock.is_live(now) for clock in others)
-    return [each.read_time() for each in (clocks if is_common else others) if not each.is_shifted]
+    counted = clocks if is_common else others
+    return [each.read_time() + each.phase for each in counted if not each.is_shifted]

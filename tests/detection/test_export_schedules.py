@@ -1,0 +1,137 @@
+"""The clocks of consortia with random export periods, phases, delays and opening hours."""
+
+from collections import deque
+from dataclasses import dataclass, field
+from random import Random
+
+import pytest
+
+from fedspectra.detection.accumulation import RoundContext, add_interval
+from fedspectra.detection.clocks import advance_time, align_clock, observe_feed
+from fedspectra.detection.state import BankState
+from fedspectra.protocol.evidence import FeedStatus, Interval
+from tests.detection.test_known_limits import expect_failure
+from tests.detection.test_opening_hours import DAY, HOUR, MIDNIGHT
+
+START, ONSET = MIDNIGHT + 10 * HOUR, MIDNIGHT + 35 * HOUR
+PERIODS = [(300,), (1800,), (HOUR,), (300, 900, 1800, HOUR)]
+SEEDS = range(12)
+
+
+@dataclass
+class Feed:
+    period: int
+    phase: int
+    opening_hours: tuple[int, int]
+    state: BankState = field(default_factory=BankState)
+    status: FeedStatus | None = None
+    exports: deque = field(default_factory=deque)
+    """The delivery time, the start and the end of each export that has not been delivered."""
+
+    def create_export(self, time, delay, shift):
+        start, end = time - self.period, time
+        if self.opening_hours != (0, 24):
+            opens_at, closes_at = (time // DAY * DAY + HOUR * each for each in self.opening_hours)
+            start, end = max(start, opens_at), min(end, closes_at)
+        if shift is not None and start < end and time % self.period == self.phase:
+            self.exports.append((time + delay, start + shift, end + shift))
+
+    def deliver_exports(self, time):
+        previous = self.status
+        while self.exports and self.exports[0][0] <= time:
+            _, start, end = self.exports.popleft()
+            jump = self.status.clock_jump if self.status else 0
+            if self.status and abs(gap := start - self.status.latest_time) > 1500:
+                jump = gap + 300 * (gap == jump)
+            closing_hour = self.opening_hours[1]
+            is_closing = closing_hour < 24 and (end / HOUR - closing_hour + 3) % 24 <= 6
+            self.status = FeedStatus(
+                window_start=0, latest_time=end, clock_jump=jump, max_pause=76_800 * is_closing
+            )
+        return self.status is not previous
+
+
+def list_incidents(seed, periods, get_shift=lambda _: 0, has_nights=False, max_delay=600):
+    """Return the first bank's incidents as `(kind, is_open)`, and assert that no other has one.
+
+    `get_shift(time)` is the error of its timestamps, or None for an export that is lost.
+    """
+    random, feeds, now = Random(seed), [], 0
+    for _ in range(random.choice([3, 4, 5, 9])):
+        period = random.choice(periods)
+        hours = (random.randint(5, 9), random.randint(17, 22)) if seed % 3 else (8, 18)
+        feeds.append(
+            Feed(period, random.randrange(0, period, 300), hours if has_nights else (0, 24))
+        )
+    for version, time in enumerate(range(START, MIDNIGHT + 88 * HOUR, 300)):
+        banks = []
+        for feed in feeds:
+            shift = get_shift(time) if feed is feeds[0] else 0
+            feed.create_export(time, random.randrange(0, max_delay + 1, 300), shift)
+            has_delivered, bank = feed.deliver_exports(time), feed.state
+            if feed.status:
+                template = Interval(token="", snapshot=1, start_time=time, end_time=time)
+                bank.clock, interval = observe_feed(
+                    bank.clock, feed.status, has_delivered, now, template
+                )
+                if interval:
+                    add_interval(bank, "clock", interval, RoundContext(version))
+                banks.append(bank)
+        now = advance_time(now, [bank.clock for bank in banks])
+        for bank in banks:
+            bank.clock = align_clock(bank.clock, now)
+    assert not any(feed.state.incidents for feed in feeds[1:]), seed
+    return [(each.kind, each.is_open) for each in feeds[0].state.incidents]
+
+
+def create_fault(shift, onset=ONSET, duration=5 * HOUR):
+    return lambda time: shift if onset < time <= onset + duration else 0
+
+
+@pytest.mark.parametrize("has_nights", [False, True])
+@pytest.mark.parametrize("periods", PERIODS, ids=str)
+def test_healthy_feeds_have_no_incident(periods, has_nights):
+    for seed in SEEDS:
+        assert list_incidents(seed, periods, has_nights=has_nights) == [], seed
+
+
+@pytest.mark.parametrize("periods", PERIODS, ids=str)
+def test_outage_of_5_hours_is_stale_until_it_ends(periods):
+    for seed in SEEDS:
+        assert list_incidents(seed, periods, create_fault(None)) == [("stale", False)], seed
+
+
+@pytest.mark.parametrize("has_nights", [False, True])
+@pytest.mark.parametrize("periods", PERIODS, ids=str)
+def test_shift_forward_is_flagged_until_it_ends(periods, has_nights):
+    fault = create_fault(2 * HOUR, duration=DAY)
+    for seed in SEEDS:
+        assert list_incidents(seed, periods, fault, has_nights) == [("time_shift", False)], seed
+
+
+@pytest.mark.parametrize("period", [300, 1800, HOUR])
+def test_shift_forward_in_the_third_append_is_flagged_until_it_ends(period):
+    fault = create_fault(3 * HOUR, START + 3 * period - 1)
+    for seed in SEEDS:
+        assert list_incidents(seed, [period], fault, max_delay=0) == [("time_shift", False)], seed
+
+
+@pytest.mark.parametrize("period", [300, 1800, HOUR])
+def test_correction_of_a_missed_shift_opens_no_incident(period):
+    fault = create_fault(3 * HOUR, START + 2 * period - 1)
+    for seed in SEEDS:
+        incidents = list_incidents(seed, [period], fault, max_delay=0)
+        assert ("time_shift", True) not in incidents, seed
+
+
+@expect_failure("A jump in the first two appends equals a gap between the history and live rows")
+def test_shift_forward_in_the_second_append_is_flagged():
+    fault = create_fault(3 * HOUR, START + 599)
+    assert list_incidents(0, [300], fault, max_delay=0) == [("time_shift", False)]
+
+
+@expect_failure("The time does not measure a common night, so every offset is set again after it")
+@pytest.mark.parametrize("shift_hours", [-2, 2, 5])
+def test_shift_that_begins_in_a_common_night_is_flagged_until_it_ends(shift_hours):
+    fault = create_fault(shift_hours * HOUR, MIDNIGHT + DAY, 14 * HOUR)
+    assert list_incidents(0, [300], fault, has_nights=True) == [("time_shift", False)]
