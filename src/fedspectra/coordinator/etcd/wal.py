@@ -18,7 +18,8 @@ from fedspectra.coordinator.etcd.wal_segment import (
     ZERO_SECTOR,
     Record,
     Segment,
-    encode_frame,
+    append_records,
+    encode_message,
 )
 
 _CHANGE_MARKERS = (b'"header_digest"', b"/fedspectra/audit/")
@@ -90,19 +91,24 @@ class LogReader:
             return self._summary
 
 
-def commit_all_entries(wal_directory: Path, position: LogPosition) -> None:
-    """Append a hard state that commits the log up to its last entry, which is at `position`.
+def commit_all_entries(wal_directory: Path, log: LogSummary) -> None:
+    """Append a hard state that commits the last entry of `log`, which is in `wal_directory`.
 
     A member's commit index lags the cluster's, and `--force-new-cluster` drops the later entries.
+    It also removes the other members, and panics if none is left. So an entry that removes this
+    member is replaced by an empty one.
     """
-    path = _list_segments(wal_directory)[-1]
-    segment = Segment(path)
-    index, record = next(segment.iter_records(range(segment.frame_count - 1, 0, -1)))
-    with path.open("r+b") as file:
-        file.seek(segment.offsets[index + 1])
-        fields = {1: position.term, 3: position.log_index}
-        file.write(encode_frame(HARD_STATE_RECORD, fields, record.crc))
-        file.truncate()
+    segment = Segment(_list_segments(wal_directory)[-1])
+    records = []
+    # An appended entry replaces the one with its index, and all later ones.
+    for entry in _list_entries_from_removal(segment, log.member_id):
+        position = _get_entry_position(entry)
+        fields: dict[int, int | bytes] = {2: position.term, 3: position.log_index}
+        if not _is_removal(entry, log.member_id):
+            fields |= {1: entry.fields.get(1, 0), 4: bytes(entry.payload)}
+        records.append((ENTRY_RECORD, encode_message(fields)))
+    hard_state = encode_message({1: log.position.term, 3: log.position.log_index})
+    append_records(segment, [*records, (HARD_STATE_RECORD, hard_state)])
 
 
 def list_voter_counts(wal_directory: Path) -> list[int]:
@@ -146,6 +152,21 @@ def _list_segments(wal_directory: Path) -> list[Path]:
         return sorted(path for path in wal_directory.iterdir() if path.suffix == ".wal")
     except FileNotFoundError:
         return []
+
+
+def _list_entries_from_removal(segment: Segment, member_id: int) -> list[Record]:
+    """Return the entries of `segment` as written, from the first that removes `member_id` on."""
+    indices = segment.find_frames(encode_message({2: _REMOVE_MEMBER, 3: member_id}))
+    for start, record in segment.iter_records(indices):
+        if record.record_type == ENTRY_RECORD and _is_removal(record, member_id):
+            entries = segment.iter_records(segment.list_frames(ENTRY_RECORD, start))
+            return [entry for _, entry in entries]
+    return []
+
+
+def _is_removal(entry: Record, member_id: int) -> bool:
+    change = entry.decode_payload() if entry.fields.get(1) == _MEMBERSHIP_ENTRY else {}
+    return (change.get(2), change.get(3)) == (_REMOVE_MEMBER, member_id)
 
 
 def _summarize_log(segment: Segment, earlier_paths: Sequence[Path]) -> LogSummary:

@@ -64,6 +64,11 @@ class Segment:
             ):
                 yield index, record
 
+    def find_frames(self, text: bytes) -> list[int]:
+        """Return the index of the frame of each occurrence of `text`."""
+        matches = re.finditer(re.escape(text), self.content)
+        return [bisect.bisect(self.offsets, match.start()) - 1 for match in matches]
+
     def find_last_frame(self, text: bytes) -> int:
         """Return the index of the last frame that contains `text`, or -1."""
         return bisect.bisect(self.offsets, self._buffer.rfind(text, 0, self.offsets[-1])) - 1
@@ -81,11 +86,29 @@ class Segment:
         return [index for index in indices if self._buffer[self.offsets[index] + 9] == record_type]
 
 
-def encode_frame(record_type: int, fields: Mapping[int, int], previous_crc: int) -> bytes:
-    """Return the frame of a record with integer `fields`, to follow one with `previous_crc`."""
-    data = _encode_integers(fields)
-    record = _encode_integers({1: record_type, 2: _update_crc32c(previous_crc, data)})
-    record += bytes([3 << 3 | 2]) + _encode_varint(len(data)) + data
+def append_records(segment: Segment, records: Iterable[tuple[int, bytes]]) -> None:
+    """Write each type and data of `records` after the last valid record of `segment`'s file."""
+    index, last_record = next(segment.iter_records(range(segment.frame_count - 1, 0, -1)))
+    crc = last_record.crc
+    with segment.path.open("r+b") as file:
+        file.seek(segment.offsets[index + 1])
+        for record_type, data in records:
+            crc = _update_crc32c(crc, data)
+            file.write(_encode_frame(encode_message({1: record_type, 2: crc, 3: data})))
+        file.truncate()
+
+
+def encode_message(fields: Mapping[int, int | bytes]) -> bytes:
+    """Return the protobuf message with the varint and length-delimited `fields`."""
+    return b"".join(
+        _encode_varint(key << 3) + _encode_varint(value)
+        if isinstance(value, int)
+        else _encode_varint(key << 3 | 2) + _encode_varint(len(value)) + value
+        for key, value in fields.items()
+    )
+
+
+def _encode_frame(record: bytes) -> bytes:
     padding = -len(record) % 8
     header = len(record) | ((0x80 | padding) << 56 if padding else 0)
     return _FRAME_HEADER.pack(header) + record + bytes(padding)
@@ -123,10 +146,6 @@ def _decode_record(content: memoryview, offsets: Sequence[int], index: int) -> R
         return Record(fields.get(1, 0), crc, *_decode_message(data))
     except (IndexError, ValueError):
         return None
-
-
-def _encode_integers(fields: Mapping[int, int]) -> bytes:
-    return b"".join(_encode_varint(key << 3) + _encode_varint(fields[key]) for key in fields)
 
 
 def _encode_varint(value: int) -> bytes:

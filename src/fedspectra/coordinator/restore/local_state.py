@@ -51,7 +51,7 @@ async def read_local_states(config: ReplicaConfig, storage: MemberStorage) -> Lo
         if data.log:
             async with open_scratch_storage(storage) as copy:
                 shutil.copytree(storage.data_directory, copy.data_directory)
-                commit_all_entries(copy.wal_directory, data.log.position)
+                commit_all_entries(copy.wal_directory, data.log)
                 try:
                     async with run_standalone_member(config, copy) as gateway:
                         states = await _read_states(config, gateway)
