@@ -29,11 +29,6 @@ def test_alerts_that_precede_all_their_reviews_can_be_merged(bank):
     job.check_values()
 
 
-@pytest.mark.xfail(
-    reason="bank11/old_short_dates_read_as_serial: each part decides alone",
-    raises=AssertionError,
-    strict=True,
-)
 def test_short_dates_of_2013_are_read_in_daily_parts(tmp_path):
     for day in range(3, 7):
         rows = pl.DataFrame({"src": [1], "dst": 2, "timestamp": day * 10_000 + 513})

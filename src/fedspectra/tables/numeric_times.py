@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 
 from fedspectra.protocol.errors import InputError
 from fedspectra.tables.columns import normalize_name
-from fedspectra.tables.context import AmbiguityError, FileContext
+from fedspectra.tables.context import ASSUMED_PREFIX, AmbiguityError, FileContext
 from fedspectra.tables.numbers import convert_numbers
 from fedspectra.tables.text import is_text
 from fedspectra.tables.text_times import parse_text_times
@@ -28,7 +28,8 @@ _MIN_DOTNET_TICKS, _MAX_DOTNET_TICKS = 6.3e17, 6.5e17
 _UNDELIMITED_DATE_WIDTHS = {"year-last": 8, "short-year": 6}
 """31012024 or 01312024, and 240131 as in SWIFT messages."""
 _SHORT_DATES = "dates of six digits"
-_SERIAL_DATES = "serial dates in the"
+_NOTATION = "notation in the"
+"""Starts the name of the format that is "short dates" or "day counts" for a column."""
 _UNIX_EPOCH_SERIAL_DATE = 25_569
 _MIN_SERIAL_DATE, _MAX_SERIAL_DATE = 32_874, 54_789
 """The years 1990 to 2049, in a spreadsheet's days."""
@@ -87,13 +88,19 @@ def _infer_unit(numbers: NDArray[np.float64], name: str, context: FileContext) -
     elif is_serial and _are_recent_short_dates(sample) and not scale:
         # 041225 among 031225 and 061225 is no serial date.
         notation = "short-year" if context.table.find_formats(_SHORT_DATES) else notation
+    assumed_name = f"{ASSUMED_PREFIX}{_NOTATION} {name}"
     if notation == "short-year" and _are_day_numbers(sample, name, context):
         notation = None
+        # An assumed notation must not turn the dates of the other parts into steps.
+        is_assumed = not scale and assumed_name in context.formats
+        if is_assumed and context.assume_format(name, "step numbers") == "step numbers":
+            return "step"
     if notation:
-        if notation == "short-year":
+        if notation == "short-year" and assumed_name not in context.formats:
             context.set_format(_SHORT_DATES, "present")
-        elif notation == "serial-date" and context.options.date_order:
-            context.set_format(f"{_SERIAL_DATES} {name}", "present")
+            context.set_format(f"{_NOTATION} {name}", "short dates")
+        elif notation == "serial-date" and order and assumed_name not in context.formats:
+            context.set_format(f"{_NOTATION} {name}", "day counts")
         # A step counter passes through these ranges too, which the other part files then show.
         if (scale or context.assume_format(name, "calendar times")) == "step numbers":
             return "step"
@@ -108,49 +115,61 @@ def _infer_unit(numbers: NDArray[np.float64], name: str, context: FileContext) -
 
 
 def _are_serial_dates(sample: NDArray[np.float64], name: str, context: FileContext) -> bool:
-    """Return whether `sample`, which also has the form of short dates such as 042005, is serial.
-
-    Serial dates vary in the last two digits. A single one is a short date if that is recent, unless
-    another part has serial dates in the column whose scale is the format `name`.
-    """
+    """Return whether `sample`, which also has the form of short dates such as 042005, is serial."""
     if context.get_format(_SHORT_DATES):
         return False
     if context.options.date_order == "year-first":  # The years would be 2003 to 2005.
         return True
-    day_count, year_count = (len(np.unique(each)) for each in np.divmod(sample, 100))
-    if day_count != year_count:
-        return year_count > day_count
-    return not _are_recent_short_dates(sample) or bool(
-        context.table.find_formats(f"{_SERIAL_DATES} {name}")
-    )
+    if (notation := _infer_day_notation(sample, name, context)) is None:
+        context.set_format(f"{ASSUMED_PREFIX}{_NOTATION} {name}", "short dates")
+    return notation == "day counts"
 
 
 def _are_day_numbers(sample: NDArray[np.float64], name: str, context: FileContext) -> bool:
-    """Return whether `sample`, which has the form of short dates such as 020825, counts days.
-
-    A counter varies in the last two digits, and dates in the others. If `sample` does not decide,
-    the other parts must: by their formats `name` and `_SHORT_DATES`, or by their own values.
-    """
+    """Return whether `sample`, which has the form of short dates such as 020825, counts days."""
     if sample.min() < _MIN_DAY_NUMBER or sample.max() >= _MAX_DAY_NUMBER:
         return False
     if context.get_format(_SHORT_DATES):
         return False
-    day_count, year_count = (len(np.unique(each)) for each in np.divmod(sample, 100))
-    if year_count > day_count or not _are_recent_short_dates(sample):
-        return True
-    if day_count > year_count or context.table.find_formats(_SHORT_DATES):
-        return False
-    if "step numbers" in context.table.find_formats(name):
-        return True
-    context.set_format(key := f"ambiguous day in the {name}", f"{sample[0]:.0f}")
-    days = np.append(sample, [float(each) for each in context.table.find_formats(key)])
-    day_count, year_count = (len(np.unique(each)) for each in np.divmod(days, 100))
-    if day_count != year_count:
-        return year_count > day_count
+    if notation := _infer_day_notation(sample, name, context):
+        return notation == "day counts"
     raise AmbiguityError(
         f"{context.origin}: the time {sample[0]:.0f} can be a date such as 020825 or a number of "
         "days since 1970. Write the times as 2024-01-31, or pass --time-unit step."
     )
+
+
+def _infer_day_notation(sample: NDArray[np.float64], name: str, context: FileContext) -> str | None:
+    """Return "short dates", "day counts" or, if nothing decides, None for a `sample` of either.
+
+    The evidence is, in this order: `sample`, the parts that decide by themselves, the values of all
+    undecided parts, and a year that is not recent. `name` is the format of the column's scale.
+    """
+    if notation := _compare_digit_variation(sample):
+        return notation
+    notation_name, value_name = f"{_NOTATION} {name}", f"ambiguous day in the {name}"
+    if "step numbers" in context.table.find_formats(name):
+        return "day counts"
+    if notation := context.get_format(notation_name) or context.assume_format(notation_name):
+        return notation
+    context.set_format(value_name, f"{sample[0]:.0f}")
+    days = np.append(sample, [float(each) for each in context.table.find_formats(value_name)])
+    notation = _compare_digit_variation(days)
+    if notation is None and not _are_recent_short_dates(days):
+        notation = "day counts"
+    if notation:
+        # A determined format has the stored parts read again if they assumed another value.
+        prefix = ASSUMED_PREFIX if np.isin(days, sample).all() else ""
+        context.set_format(prefix + notation_name, notation)
+    return notation
+
+
+def _compare_digit_variation(numbers: NDArray[np.float64]) -> str | None:
+    """Return "day counts" if the last two digits vary most, "short dates" if the others do."""
+    day_count, year_count = (len(np.unique(each)) for each in np.divmod(numbers, 100))
+    if day_count == year_count:
+        return None
+    return "day counts" if year_count > day_count else "short dates"
 
 
 def _classify_unix_times(
