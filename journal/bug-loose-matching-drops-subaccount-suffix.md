@@ -14,3 +14,15 @@
 account `47000.01` changed the keys of all `.00` accounts in its table alone, and so detached their transfers and labels. That is worse
 than the bug, which needs two spellings. `bank11/short_decimal_ids_label_other_accounts` had the same cause for `120,0`. A key now depends
 only on its own id (`test_loose_key_does_not_depend_on_other_ids`). Left to try: refusing `N.00` beside `N.01` under loose matching.
+
+**Now refused, and no longer misread.** No key of one id can join them: `7.00` is 7, `7-00` is 700, and 7 is not 700.
+
+- **Fix.** Each part records, by id column, whether loose matching removed a zero fraction, and whether it has a sub-account such as
+  `47110.01` or `47110-00`. If there are sub-accounts and only one of a column and the accounts table lost a fraction, one id that would be an
+  account under the other reading sets the part aside. The error names both spellings.
+- **Rejected.** Refusing every `N.00` beside `N.01`: files with one spelling are read correctly. Respelling the endpoint: its key would
+  depend on which accounts had arrived.
+- **Cost.** Such files, which 0.2 joined, must be exported with one spelling; the expected failure stays for that. Loose matching runs one more
+  pattern over text ids. As with the other spelling checks, stored transfers are not checked against accounts that arrive later. Bare `4711000`
+  beside accounts that all end in `.00` is not refused, since it equals a foreign 700 beside `7.00`.
+- **Test.** `tests/graph/test_misspelled_ids.py::test_loose_sub_accounts_join_or_are_refused`.

@@ -60,7 +60,7 @@ def test_other_account_updates_are_read(tmp_path, ids, matching, expected_count)
 
 SUFFIX_DROPPED = pytest.mark.xfail(
     reason="bank10/loose_matching_drops_subaccount_suffix: .00 counts as a zero fraction",
-    raises=AssertionError,
+    raises=InputError,
     strict=True,
 )
 
@@ -115,11 +115,83 @@ def test_loose_key_does_not_depend_on_other_ids(tmp_path, ids, other):
     assert graph.labels.tolist() == [1, 1, -1]
 
 
-@pytest.mark.xfail(
-    reason="bank11/new_accounts_refused_as_misspelled: 11-1 counts as a spelling of 1-11",
-    raises=InputError,
-    strict=True,
-)
 def test_accounts_of_another_branch_are_no_misspelled_updates(tmp_path):
     parts = [[f"{branch}-{number}" for number in range(1, 251)] for branch in (1, 11)]
     assert ingest_ids(tmp_path, parts, parts[0], account_updates=True).account_count == 500
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_ids_with_other_fields_are_new_accounts_and_early_labels(tmp_path, seed):
+    generator = np.random.default_rng(seed)
+    separator, branch = "-/_:"[seed % 4], generator.integers(1, 30)
+    old, new, future = (
+        [f"{prefix}{separator}{number}" for number in range(1, count)]
+        for prefix, count in [
+            (branch, 400),
+            (branch * 10 + 1, generator.integers(2, 200)),
+            (branch * 10 + 2, generator.integers(2, 200)),
+        ]
+    )
+    graph = ingest_ids(tmp_path, [old, new], old, future, account_updates=True)
+    assert graph.labels.tolist() == [-1] * len(old + new)
+
+
+@pytest.mark.parametrize("update", ["111", "1/11", "01-11", "11/1", "1 11"])
+def test_update_with_other_separators_or_padding_is_refused(tmp_path, update):
+    with pytest.raises(InputError, match="another spelling"):
+        ingest_ids(tmp_path, [["1-11"], [update]], ["1-11"], account_updates=True)
+
+
+@pytest.mark.parametrize("table", ["transfers", "labels", "updates"])
+@pytest.mark.parametrize("other_separator", [".", "-", "/", ""])
+@pytest.mark.parametrize("separator", [".", "-", ""])
+@pytest.mark.parametrize("digit_count", [2, 3])
+def test_loose_sub_accounts_join_or_are_refused(
+    tmp_path, digit_count, separator, other_separator, table
+):
+    stems = np.random.default_rng(digit_count).choice(90_000, 5, replace=False) + 10_000
+    ids, other_ids = (
+        [f"{stem}{each}{suffix:0{digit_count}}" for stem in stems for suffix in range(30)]
+        for each in (separator, other_separator)
+    )
+    arguments = {
+        "transfers": ([ids], other_ids),
+        "labels": ([ids], ids, other_ids),
+        "updates": ([ids, other_ids], ids),
+    }[table]
+    options = {"id_matching": "loose", "account_updates": table == "updates"}
+    if (separator == ".") == (other_separator == "."):
+        assert ingest_ids(tmp_path, *arguments, **options).node_count == len(ids)
+    else:
+        with pytest.raises(InputError, match="with a point in all files or in none"):
+            ingest_ids(tmp_path, *arguments, **options)
+
+
+@pytest.mark.parametrize(
+    ("accounts", "endpoints"),
+    [
+        (["7.00", "8.00"], ["7", "700"]),
+        (["700", "800"], ["700.00", "7.00"]),
+        (["7.00", "7.01"], ["7.00", "700.00"]),
+        (["700.00", "700.01"], ["700.00", "7.00"]),
+    ],
+)
+def test_foreign_id_that_differs_by_two_zeros_is_read(tmp_path, accounts, endpoints):
+    assert ingest_ids(tmp_path, [accounts], endpoints, id_matching="loose").node_count == 3
+
+
+@pytest.mark.parametrize("separators", ["-", "---", ".-."])
+def test_appended_parts_with_other_sub_accounts_are_set_aside(tmp_path, separators):
+    accounts, transfers = tmp_path / "accounts.csv", tmp_path / "transfers"
+    accounts.write_text("account_id\n47110.00\n47110.01\n")
+    transfers.mkdir()
+    (transfers / "0.csv").write_text("src,dst\n47110.00,47110.01\n")
+    source = BankSource(
+        accounts=accounts, transfers=transfers, id_matching="loose", settle_seconds=0
+    )
+    store = GraphStore(tmp_path / "store")
+    store.ingest(source)
+    for index, separator in enumerate(separators, 1):
+        (transfers / f"{index}.csv").write_text(f"src,dst\n47110{separator}00,47110.01\n")
+    graph = store.ingest(source)
+    assert (graph.node_count, graph.transfer_count) == (2, 1 + separators.count("."))

@@ -13,7 +13,12 @@ from fedspectra.tables.features import (
     plan_features,
     select_feature_columns,
 )
-from fedspectra.tables.identifiers import apply_id_matching, convert_ids, convert_references
+from fedspectra.tables.identifiers import (
+    apply_id_matching,
+    convert_ids,
+    convert_references,
+    record_id_suffixes,
+)
 from fedspectra.tables.keys import encode_ids
 from fedspectra.tables.labels import convert_labels
 from fedspectra.tables.marker_columns import find_deletion_check, find_marker_check
@@ -163,6 +168,8 @@ class Converter:
         """Return the ids of `role`, and then the columns of its other spellings that differ."""
         exact_ids = convert_ids(batch[self.roles[role]], context)
         ids, others = apply_id_matching(exact_ids, context), []
+        if ids is not exact_ids:
+            record_id_suffixes(exact_ids, role, context)
         has_exact_codes = role == "account_id" and ids is not exact_ids
         if context.options.columns.get("account_bank"):
             banks = batch[self.roles[bank_role]]

@@ -10,6 +10,10 @@ from fedspectra.tables.context import FileContext
 from fedspectra.tables.keys import ZERO_FRACTION, export_values, view_text
 from fedspectra.tables.text import MISSING_MARKERS, SPREADSHEET_ERROR, is_text
 
+ZERO_FRACTION_FORMAT = "digits in a zero fraction of"
+"""With a role, starts the name of each format that is the digit count of a suffix such as ".00"."""
+SUB_ACCOUNT_FORMAT = "digits in a sub-account"
+"""The same, without a role, for a suffix that is no zero fraction, such as ".01" or "-00"."""
 _REFORMATTED_NUMBER = (
     r"^(\d([.,]\d+)?[eE]\+\d+|\d\.\d+E\d+|\d{16,}\.0|[1-9]\d{0,2}([,.'\xa0\u202f]\d{3})+)$"
 )
@@ -52,10 +56,26 @@ def apply_id_matching(ids: pl.Series, context: FileContext) -> pl.Series:
     """Return the results of `convert_ids` as `id_matching` spells them."""
     if context.options.id_matching != "loose" or ids.dtype != pl.String:
         return ids
-    text = ids.str.replace(rf"^(-?\d+){ZERO_FRACTION}$", "${1}")
-    text = text.str.replace(_UNGROUPED_DECIMAL, "${1}${2}")
-    text = text.str.to_uppercase().str.replace_all(r"(^-)|[\W_]", "${1}")
+    text = _remove_zero_fractions(ids).str.to_uppercase().str.replace_all(r"(^-)|[\W_]", "${1}")
     return text.str.replace(r"^0+(.)", "${1}")
+
+
+def record_id_suffixes(ids: pl.Series, role: str, context: FileContext) -> None:
+    """Set the formats for the suffixes that loose matching makes invisible in the text `ids`."""
+    ids = ids.filter(ids.str.contains(r"^\d+[\W_]\d{2,}$"))
+    suffixes = ids.str.extract(r"(\d+)$")
+    is_fraction = _remove_zero_fractions(ids) != ids
+    for prefix, is_selected in (
+        (f"{ZERO_FRACTION_FORMAT} {role}", is_fraction),
+        (SUB_ACCOUNT_FORMAT, ~is_fraction),
+    ):
+        for digit_count in suffixes.filter(is_selected).str.len_chars().unique():
+            context.set_format(f"{prefix} {digit_count}", str(digit_count))
+
+
+def _remove_zero_fractions(ids: pl.Series) -> pl.Series:
+    text = ids.str.replace(rf"^(-?\d+){ZERO_FRACTION}$", "${1}")
+    return text.str.replace(_UNGROUPED_DECIMAL, "${1}${2}")
 
 
 def convert_references(values: pl.Series, context: FileContext) -> pl.Series:

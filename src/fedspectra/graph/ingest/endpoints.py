@@ -75,11 +75,17 @@ class EndpointChecker:
         )
 
     def _check_spelling(self, ids: pl.DataFrame, origin: str, kind: str, min_count: int) -> None:
-        """Raise if a tenth of the one column of `ids`, and at least `min_count`, are misspelled."""
+        """Raise if a tenth of the one column of `ids`, and at least `min_count`, are misspelled.
+
+        A moved separator is weak evidence. It counts only from a `min_count` of `_MIN_ROW_COUNT`.
+        """
         # The small sample shows whether any are misspelled, but not reliably how many.
         for size in (_SAMPLE_SIZE, _LARGE_SAMPLE_SIZE):
             sample = _sample_rows(ids, [len(ids)], size).to_series()
-            if not (misspelled := self._find_misspelled(sample)):
+            misspelled = self._find_misspelled(sample)
+            if min_count < _MIN_ROW_COUNT:
+                misspelled = [pair for pair in misspelled if not _have_different_fields(*pair)]
+            if not misspelled:
                 return
         if len(misspelled) >= max(min_count, _MIN_SHARE * len(sample)):
             raise _create_spelling_error(origin, kind, misspelled, len(sample))
@@ -87,8 +93,8 @@ class EndpointChecker:
     def _is_first(self) -> bool:
         return not (self._builder.transfers and self._builder.transfers.row_count)
 
-    def _find_misspelled(self, ids: pl.Series) -> list[str]:
-        """Return "ID for ACCOUNT" for each of `ids` that is an account only if it is respelled."""
+    def _find_misspelled(self, ids: pl.Series) -> list[tuple[str, str]]:
+        """Return each of `ids` that is an account only if it is respelled, with that account."""
         are_integers = ids.dtype.is_integer() and self._account_ids.dtype.is_integer()
         if self._options.id_matching or are_integers:
             return []
@@ -101,7 +107,7 @@ class EndpointChecker:
         ]
         is_account = self._find_accounts(pl.Series([new for _, new in pairs], dtype=pl.String))
         accounts = dict(compress(pairs, is_account))
-        return [f"{text!r} for {accounts[text]!r}" for text in unmatched if text in accounts]
+        return [(text, accounts[text]) for text in unmatched if text in accounts]
 
     def _split_bank(self, text: str) -> tuple[str, str]:
         """Return the "BANK/" of a bank-qualified id, or "", and the rest of `text`."""
@@ -126,11 +132,12 @@ class EndpointChecker:
 
 
 def _create_spelling_error(
-    origin: str, kind: str, misspelled: Sequence[str], sample_size: int
+    origin: str, kind: str, misspelled: Sequence[tuple[str, str]], sample_size: int
 ) -> EndpointError:
+    example = " for ".join(map(repr, misspelled[0]))
     return EndpointError(
         f"{origin}: {len(misspelled) / sample_size:.0%} of the {kind} ids are accounts only under "
-        f"another spelling, such as {misspelled[0]}. Pass --id-matching loose to disregard case, "
+        f"another spelling, such as {example}. Pass --id-matching loose to disregard case, "
         "punctuation and leading zeros, or --id-matching exact if these ids are different."
     )
 
@@ -143,6 +150,15 @@ def _sample_rows(frame: pl.DataFrame, row_counts: Sequence[int], size: int) -> p
     offsets = (offsets / size).astype(np.int64)
     rows: NDArray[np.int64] = (counts.cumsum(axis=0) - counts + offsets)[offsets < counts]
     return frame[rows]
+
+
+def _have_different_fields(first_id: str, second_id: str) -> bool:
+    """Return whether the ids have the same separators between other values, as 11-1 and 1-11 do."""
+    first, second = (
+        [token.lstrip("0") for token in re.split(r"([^\w ]|_)", text.replace(" ", "").upper())]
+        for text in (first_id, second_id)
+    )
+    return first[1::2] == second[1::2] and first[::2] != second[::2]
 
 
 def _list_spellings(text: str, templates: Sequence[str]) -> list[str]:

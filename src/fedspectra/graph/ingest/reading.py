@@ -22,6 +22,7 @@ from fedspectra.graph.ingest.page_cache import PageCacheAdvisor
 from fedspectra.graph.ingest.plan import IngestPlan
 from fedspectra.graph.ingest.row_order import RowHistory
 from fedspectra.graph.ingest.stored_rows import StoredRows
+from fedspectra.graph.ingest.sub_accounts import SubAccountChecker
 from fedspectra.graph.ingest.table_reader import TableReader
 from fedspectra.graph.storage.arrays import FileStorage
 from fedspectra.system.allocator import retain_freed_memory
@@ -56,9 +57,11 @@ def apply_change(
         builder.labels = None
     builder.expire_parts({part.path for part in change["transfers"].expired})
     tables = _create_tables(builder, plan)
+    account_parts = (*change["accounts"].kept, *change["accounts"].copied.values())
+    checker = SubAccountChecker(builder, (part.formats for part in account_parts))
     readers = {
         name: TableReader(
-            name, tables[name], change[name], builder, plan, stored, histories.get(name)
+            name, tables[name], change[name], builder, plan, stored, histories.get(name), checker
         )
         for name in tables
     }

@@ -31,6 +31,7 @@ from fedspectra.graph.ingest.plan import IngestPlan, PlanChangedError
 from fedspectra.graph.ingest.problems import describe_error
 from fedspectra.graph.ingest.row_order import RowHistory
 from fedspectra.graph.ingest.stored_rows import StoredRows
+from fedspectra.graph.ingest.sub_accounts import SubAccountChecker
 from fedspectra.graph.progress import ProgressLog
 from fedspectra.graph.row_summary import RowSummary
 from fedspectra.protocol.errors import InputError
@@ -57,6 +58,7 @@ class TableReader:
         plan: IngestPlan,
         stored: StoredRows | None,
         history: RowHistory | None,
+        sub_accounts: SubAccountChecker,
     ) -> None:
         self._name, self._table, self._change = name, table, change
         self._builder, self._plan = builder, plan
@@ -68,7 +70,7 @@ class TableReader:
             self._groups += group_parts(parts) if is_grouped else ([part] for part in parts)
         stored_parts = (*change.kept, *change.copied.values())
         self._formats = SharedFormats((part.path, part.formats) for part in stored_parts)
-        self._endpoints = EndpointChecker(builder, table)
+        self._endpoints, self._sub_accounts = EndpointChecker(builder, table), sub_accounts
         self._added: list[IngestedPart] = []
         self._is_builder_valid = True
 
@@ -184,6 +186,8 @@ class TableReader:
         try:
             for chunk, batch in stream:
                 if batch.row_count:
+                    if self._name != "accounts" or self._is_merged:
+                        self._sub_accounts.check_ids(chunk.frame, chunk.formats, part.name)
                     if self._name == "transfers" and not formats:
                         self._endpoints.check_transfers(chunk.frame, part.name)
                     elif self._name == "labels":
@@ -215,6 +219,7 @@ class TableReader:
                 chunk.frame, [rows.row_count for rows in batch.summaries]
             ):
                 return False
+            self._sub_accounts.check_ids(chunk.frame, chunk.formats, group[0].name)
             self._formats.add_file(group[0].name, chunk.formats)
         except InputError:
             return False
@@ -228,6 +233,8 @@ class TableReader:
         name, row_count = get_absolute_name(part), sum(rows.row_count for rows in summaries)
         if self._name == "transfers":
             self._builder.finish_part(name, summaries)
+        elif self._name == "accounts":
+            self._sub_accounts.add_account_formats(formats)
         self._added.append(
             IngestedPart(
                 name, part.size, part.modified_ns, row_count, part.changed_ns, dict(formats)
