@@ -12,3 +12,6 @@
 - **Open,** an expected failure. `D` beside other letters, as in `A`, `M`, `D` or `I`, `D`, `X`, stays a feature, and so do deletions in
   another language: the same bytes are a correct table with a coded feature, which 0.2 read.
 - **Test.** `tests/tables/test_account_operations.py`.
+
+**Other languages, later.** Unlike a letter, `gelöscht` or `suppression` is no code of a feature. The usual words for a deletion in 17 languages
+now count as spelled-out deletions under a name such as `operation`, at the same cost. A word outside that list is still a category.

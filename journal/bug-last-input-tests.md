@@ -16,6 +16,7 @@
 
 Other leads were judged from the code, and left. `action = remove` among labels, and a nested column that a Delta table gains, give a
 named error that `--ignore` resolves. A renamed Databricks file has the name of a failed task's, and `t.csv.3fa85f64` that of a partial download.
+[They were attempted later](bug-input-leads.md).
 
 - **Cost.** Under loose matching, the key of an id such as `10166.000` changes once. A part with any misspelled id takes longer to check. In a part of over 8,192 rows, a share within a point of 10% can still go
   either way. Updates of `7` beside an account `007` need `id_matching`.

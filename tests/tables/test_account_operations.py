@@ -24,6 +24,14 @@ CHANGE_DATA = [
     ("Op Type", ["SQL DELETE", "SQL COMPUPDATE"]),
     ("operationType", ["added", "changed", "removed"]),
     ("op_type", ["I", "UN", "UO", "D"]),
+    ("op_code", ["INS", "XFR", "DEL"]),
+    ("op_code", ["MOD", "DEL", "CLS"]),
+    ("op_code", ["KEEP", "DEL"]),
+    ("op_code", ["NaN", "DEL"]),
+    ("operation", ["angelegt", "geändert", "Gelöscht"]),
+    ("operation", ["création", "SUPPRESSION"]),
+    ("op_type", ["nuevo", "eliminado"]),
+    ("op_type", ["新增", "删除"]),
     ("op_code", ["D", "L", "U", "I"]),
     ("operation", ["c", "u", "d", "r", "m"]),
     ("action", ["UPDATE", "DELETE", "MERGE"]),
@@ -50,6 +58,8 @@ def test_option_overrides_the_refusal(read_values, name, values):
     ("name", "values"),
     [
         ("operation", ["deposit", "withdrawal", "opened"]),
+        ("op_code", ["DEL", "BOM", "MAA"]),
+        ("operation", ["Einzahlung", "Auszahlung", "cancellation"]),
         ("operation", ["D", "W", "T", "I"]),
         ("op_type", ["A", "B", "C", "D", "U"]),
         ("operation", ["opened", "closed", "delete_payee"]),
@@ -77,3 +87,12 @@ def test_deletions_are_refused_beside_unknown_letters(read_values, letters):
 @pytest.mark.parametrize("name", ["op", "change_type"])
 def test_categorical_option_declares_a_feature_under_a_change_data_name(read_values, name):
     assert len(read_values(name, [*"ABCD"], categorical=(name,))) == 4
+
+
+@pytest.mark.xfail(
+    reason="bank10/label_action_remove_refused: the rows equal an export that retracts a label",
+    raises=InputError,
+    strict=True,
+)
+def test_label_whose_action_is_the_removal_of_the_customer_is_read(read_values):
+    assert len(read_values("action", ["flag", "remove"], features=())) == 2

@@ -4,8 +4,10 @@ import bz2
 import gzip
 import json
 import os
+import string
 import time
 
+import numpy as np
 import polars as pl
 import pytest
 from deltalake import DeltaTable, write_deltalake
@@ -144,3 +146,41 @@ def test_numbered_file_of_equal_size_and_time_is_a_part(tmp_path):
     for path in tmp_path.iterdir():
         os.utime(path, (10**9, 10**9))
     assert len(list_names(tmp_path)) == 2
+
+
+@pytest.mark.parametrize("new_name", ["2027-01-05_{}.csv", "{}_loaded.csv", "{}.txt"])
+def test_renamed_databricks_file_keeps_its_commit_state(tmp_path, new_name):
+    stem = "part-00000-tid-7-3fa85f64-5717-4562-b3fc-2c963f66afa6-{}-1-c000"
+    committed, failed, removed = map(stem.format, (41, 4, 42))
+    markers = {
+        "_committed_7": json.dumps({"added": [f"{committed}.csv", f"{removed}.csv"]}),
+        "_committed_8": json.dumps({"removed": [f"{removed}.csv"]}),
+    }
+    names = [*map(new_name.format, (committed, failed, removed))]
+    write_files(tmp_path, dict.fromkeys(names, CONTENT) | markers)
+    assert list_names(tmp_path) == names[:1]
+    write_files(tmp_path, {f"{committed}.csv": CONTENT})
+    assert list_names(tmp_path) == [f"{committed}.csv"]
+
+
+HASH_SKIPPED = pytest.mark.xfail(
+    reason="bank10/hashed_part_names_skipped: partial downloads can have the same names",
+    raises=AssertionError,
+    strict=True,
+)
+
+
+@pytest.mark.parametrize("case", "xX")
+@pytest.mark.parametrize("part_count", [pytest.param(1, marks=HASH_SKIPPED), 4, 6])
+def test_parts_whose_names_end_in_a_hash_are_read(tmp_path, part_count, case):
+    names = ["a.csv", *(f"t.csv.{0x3FA85F60 + index:{case}}" for index in range(part_count))]
+    write_files(tmp_path, dict.fromkeys([*names, "t.csv.3fa85f69.6eFa1b2C"], CONTENT))
+    assert list_names(tmp_path) == names
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_concurrent_downloads_are_skipped(tmp_path, seed):
+    suffixes = np.random.default_rng(seed).choice([*string.hexdigits], (5 * seed + 1, 8))
+    names = [f"t.csv.{text}" for text in map("".join, suffixes) if not text.isdecimal()]
+    write_files(tmp_path, dict.fromkeys(["a.csv", *names], CONTENT))
+    assert list_names(tmp_path) == ["a.csv"]

@@ -12,6 +12,8 @@ from fedspectra.protocol.errors import IncompleteFileError
 from fedspectra.tables.parts import Part, stat_part
 
 _TRANSACTION_ID = re.compile(r"-tid-(\d+)-")
+_FILE_ID = re.compile(r"-tid-\d+-[\da-f]{8}(-[\da-f]{4}){3}-[\da-f]{12}(-\d+)+[-.]c\d+")
+"""The transaction, the job, the task attempt and the attempt's file number."""
 
 
 class _SinkEntry(msgspec.Struct):
@@ -46,7 +48,8 @@ def read_uncommitted_names(directory: str, names: Collection[str]) -> set[str]:
     """Return the file names that the Databricks markers among `names` exclude from the table.
 
     Those are overwritten files, the files of a write that has started but has not committed, and
-    the files of a committed write's failed tasks. Databricks deletes old markers.
+    the files of a committed write's failed tasks. Databricks deletes old markers. A renamed file
+    counts as the file that had its `_FILE_ID`.
     """
     commits = {
         name.removeprefix("_committed_"): _read_commit(marker)
@@ -54,12 +57,18 @@ def read_uncommitted_names(directory: str, names: Collection[str]) -> set[str]:
         if name.startswith("_committed_") and (marker := stat_part(Path(directory, name))).size > 0
     }
     excluded = {name for commit in commits.values() for name in commit.removed}
+    missing = {name for commit in commits.values() for name in commit.added} - excluded - {*names}
+    missing_ids = {*map(_get_file_id, missing)}
     for name in names:
-        if match := _TRANSACTION_ID.search(name):
+        if (match := _TRANSACTION_ID.search(name)) and _get_file_id(name) not in missing_ids:
             commit = commits.get(match[1])
             if name not in commit.added if commit else f"_started_{match[1]}" in names:
                 excluded.add(name)
     return excluded
+
+
+def _get_file_id(name: str) -> str:
+    return match[0] if (match := _FILE_ID.search(name)) else name
 
 
 @lru_cache(maxsize=1 << 16)

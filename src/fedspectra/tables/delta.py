@@ -17,6 +17,7 @@ def list_delta_parts(directory: str, partition: Partition, subpath: Path = Path(
     """
     from deltalake import DeltaTable  # The import takes 0.1 s, and few tables need it.
     from deltalake.exceptions import DeltaError
+    from deltalake.schema import PrimitiveType
 
     depth = len(subpath.parts)
     try:
@@ -30,7 +31,8 @@ def list_delta_parts(directory: str, partition: Partition, subpath: Path = Path(
                 "files are not its rows. Export it without those features."
             )
         actions = pa.table(table.get_add_actions(flatten=True))
-        names = [field.name for field in table.schema().fields]
+        # A nested column can be neither a role nor a feature.
+        names = [f.name for f in table.schema().fields if isinstance(f.type, PrimitiveType)]
     except DeltaError as error:
         raise InputError(f"{directory}: invalid Delta table ({error}). Export it again.") from error
     # A column that was added after a file was written is null in that file.

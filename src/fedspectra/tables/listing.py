@@ -29,12 +29,16 @@ _SKIPPED_NAME = re.compile(
 _AUXILIARY_FILE_NAME = re.compile(
     r"(readme|license|manifest|(sha\d+|md5)sums)(\..*)?|success|done|thumbs\.db|desktop\.ini"
     r"|schema\.(ini|json)|.*\.(sig|avsc)"
-    # The AWS CLI and boto3 append 8 random hexadecimal digits. Decimal ones can be a date.
-    r"|.*\.(csv|tsv|txt|parquet|gz|bz2|zst)\.(?!\d+$)[0-9a-f]{8}"
-    r"|.*\.(?-i:(?=.*[a-f])(?=.*[A-F]))[0-9a-f]{8}"
     r"|.*\.(md|md5|sha\d+|crc|done|ok|ready|success|complete|trg|ctl|lock|log|manifest)",
     re.IGNORECASE,
 )
+_DOWNLOAD_NAME = re.compile(
+    r".*\.((csv|tsv|txt|parquet|gz|bz2|zst)\.(?!\d+$)|(?-i:(?=.*[a-f])(?=.*[A-F])))[0-9a-f]{8}",
+    re.IGNORECASE,
+)
+"""The AWS CLI and boto3 append 8 random hexadecimal digits. Decimal ones can be a date."""
+_MIN_HASHED_NAME_COUNT = 4
+"""The letters of four downloads' suffixes all have one case with a probability of 7e-5."""
 _UNSUPPORTED_TABLE_NAME = re.compile(
     r"\.hoodie(_partition_metadata.*)?|.*\.metadata\.json|delete_delta_\d+_\d+.*"
     r"|(base_\d{7}|delta_\d{7}_\d{7})(_\d{4})?(_v\d+)?"
@@ -75,7 +79,7 @@ def compute_sort_key(name: str) -> str:
 def is_ignored_name(name: str) -> bool:
     """Return whether a file called `name` is temporary or auxiliary, and so is no part."""
     classified = _classify_name(name)
-    return classified.is_skipped or classified.is_auxiliary
+    return classified.is_skipped or classified.is_auxiliary or classified.is_download
 
 
 def _list_stable_directory(directory: Path) -> list[Part]:
@@ -128,10 +132,25 @@ def _walk_directory(directory: str, partition: Partition) -> Iterator[Part]:
         yield from list_delta_parts(directory, partition)
         return
     omitted = read_uncommitted_names(directory, names) | find_copied_names(directory, names)
+    omitted |= _find_downloads({name.text for name, e in items if name.is_download and e.is_file()})
     parts = _walk_entries([item for item in items if item[0].text not in omitted], partition)
     if "_spark_metadata" in names:
         parts = _select_streamed(parts, Path(directory, "_spark_metadata"))
     yield from parts
+
+
+def _find_downloads(names: set[str]) -> set[str]:
+    """Return the partial downloads among `names`, which all match `_DOWNLOAD_NAME`.
+
+    A download's suffix has letters of random case. If most have one case, they are parts' hashes.
+    """
+    # The download of a part that has a hash is no evidence against such parts.
+    own_names = {name for name in names if not _DOWNLOAD_NAME.fullmatch(name.rpartition(".")[0])}
+    for has_case in (str.islower, str.isupper):
+        hashed_names = {name for name in own_names if has_case(name.rpartition(".")[2])}
+        if len(hashed_names) >= _MIN_HASHED_NAME_COUNT + 2 * len(own_names - hashed_names):
+            return names - hashed_names
+    return names
 
 
 def _select_streamed(parts: Iterator[Part], log_directory: Path) -> Iterator[Part]:
@@ -186,6 +205,7 @@ class _Name(NamedTuple):
     text: str
     is_skipped: bool
     is_auxiliary: bool
+    is_download: bool
     is_table_metadata: bool
     job_id: str | None
     """The UUID that Spark and PyArrow put in the names of one write's files."""
@@ -200,6 +220,7 @@ def _classify_name(name: str) -> _Name:
         name,
         bool(_SKIPPED_NAME.fullmatch(name)),
         bool(_AUXILIARY_FILE_NAME.fullmatch(name)),
+        bool(_DOWNLOAD_NAME.fullmatch(name)),
         bool(_UNSUPPORTED_TABLE_NAME.fullmatch(name)),
         job_id[0] if job_id else None,
     )

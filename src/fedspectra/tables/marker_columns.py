@@ -25,12 +25,21 @@ _OPERATION_WORDS = (
     rf"[iudkrt]|\+i|insert\w*|upsert|created?|read|add|change|pk.update|{_CHANGE_WORDS}"
     r"|replace|modified|load|snapshot|truncate|merge"
 )
+_TRANSLATED_DELETION = (
+    r"(ge)?l(ö|oe)sch(t|en|ung)|supprim(ée?|er?)|suppression|(elimin|borr|apag)(ar|ad[oa])"
+    r"|(elimin|cancell)(a|at[oa]|azione)|exclu(ir|[ií]d[oa]|s[aã]o)|verwijder(d|en)|usuni[eę]t[eoy]"
+    r"|raderad|slettet|poistettu|smaz[aá]no?|törölve|silindi|удал(ить|[её]но?|ение)|删除|刪除|削除|삭제"
+)
 _SPELLED_DELETION = (
     r"((sql|hard|soft|row|record|account)[._]?)?(deleted?|deletion|removed?|purged?)"
-    r"|del|tombstone|-[ud]|update_?(preimage|before)"
+    rf"|del|tombstone|-[ud]|update_?(preimage|before)|{_TRANSLATED_DELETION}"
 )
 _INSERTION_WORDS = (
     r"\+?i|ins|((sql|row|record|account)[._]?)?(insert\w*|upsert|created?|add(ed)?|open(ed)?|new)"
+)
+_ABBREVIATED_OPERATION = (
+    r"del|ins|add|new|neu|cre|crt|opn|act|ups|upd|upt|mod|maj|aen|chg|cha|amd|edt|rep|rpl|mrg"
+    r"|put|set"
 )
 _OPERATION_NAME = r"operation|op(eration)?(type|code|flag)"
 _GENERIC_NAME = rf"action|event(name|type)|{_OPERATION_NAME}"
@@ -113,6 +122,8 @@ def _reject_deletions_among_operations(
         not has_value(_is_letter_c_or_m) or has_value(_is_letter_u_or_r)
     ):
         is_change_data = True
+    elif has_value(_is_airport_code) and not has_value(_contradicts_airport_codes):
+        is_change_data = False
     elif has_value(_is_spelled_deletion):
         is_operation = re.fullmatch(_OPERATION_NAME, name.replace("_", ""))
         is_change_data = bool(is_operation) or (has_value(_is_delete) and has_value(_is_insertion))
@@ -129,6 +140,17 @@ def _reject_deletions_among_operations(
 
 def _is_spelled_deletion(value: str) -> bool:
     return bool(re.fullmatch(_SPELLED_DELETION, value))
+
+
+def _is_airport_code(value: str) -> bool:
+    """Return whether `value` has three letters and is no operation. DEL is then Delhi."""
+    return bool(re.fullmatch(f"(?!{_ABBREVIATED_OPERATION})[a-z]{{3}}", value)) and _is_category(
+        value
+    )
+
+
+def _contradicts_airport_codes(value: str) -> bool:
+    return not (value == "del" or is_missing(value) or _is_airport_code(value))
 
 
 def _is_delete(value: str) -> bool:
