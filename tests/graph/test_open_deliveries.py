@@ -1,7 +1,6 @@
 """Deliveries that the graph store misreads or refuses."""
 
 import polars as pl
-import pytest
 
 from fedspectra.tables import TableOptions, iter_transfers
 from tests.graph.test_export_jobs import Job, create_values
