@@ -8,3 +8,7 @@
   undecided parts, and only then the year. A guess is stored as assumed, so the part is read again when a later one refutes it.
 - **Cost.** That second read. A table whose only value is `40513` is still a serial date, as in 0.2, until another day arrives.
 - **Test.** `tests/graph/test_daily_date_parts.py`.
+
+Of 1,200 generated tables of short dates, serial dates and day numbers, 1,093 are read correctly, against 1,067 before and 817 in 0.2; 33 are
+misread, against 62 and 359. Five got worse, of which two are misread. All five count days at steps of exactly 100, such as 40401, 40501 and
+40601, which are also consecutive dates. Apart from such tables, 0.2 was better only on two with a single value that is also a recent date.
