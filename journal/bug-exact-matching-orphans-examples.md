@@ -10,7 +10,19 @@
   last loose snapshot.
 - **Rejected.** Computing every id's loose key under exact matching: `007` would take the examples of a deleted `7`.
 - **Cost.** Under loose matching, 16 bytes per stored account and two more searches of the aliases per snapshot.
-- **Open,** an expected failure. Release 0.2 stored no aliases, so a bank must ingest once with this release before the change, and a
-  correction then still misses an account that was deleted under 0.2. Not tried: storing the loose key of each row of the labels table, and
-  applying it only to examples from loose snapshots. Every bank with text ids would pay for that.
 - **Test.** `tests/client/test_id_matching.py`.
+
+## Examples of release 0.2
+
+- **Symptom.** Release 0.2 stored no aliases. A correction missed an account that was deleted under it, and every account if the option
+  changed before this release's first ingest.
+- **Fix.** If the last snapshot of 0.2 was loose, each stored key is marked, as its own alias. While a marked key remains under exact
+  matching, `client/loose_keys.py` reads the ids of each new accounts or labels file, and stores the aliases of the marked keys.
+- **Found in review.** A first version missed the correction after a kill between the ingest and that step, and in a part whose labels are
+  ambiguous alone, such as only `F`. The step now precedes each snapshot's examples, and reads no label.
+- **Rejected.** Storing the loose key of each row of the labels table: every bank with text ids would pay for that.
+- **Cost.** Such a bank reads the ids of those files a second time, also after each start, until its last marked example has expired.
+  If `7` was deleted under 0.2, a later `007` takes its examples: that release had not recorded which of the two it had read.
+  Nothing is marked if `state/graphs` is deleted before the upgrade, since only it has the earlier option.
+- **Test.** The last three of `tests/client/test_id_matching.py`, and `tests/upgrade/test_loose_ids.py` on the release itself. They replace the
+  expected failure, which removed the aliases only after the change, and so had a state that no release writes.

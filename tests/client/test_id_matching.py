@@ -1,6 +1,7 @@
 """Stored examples stay reachable after a bank changes `id_matching`."""
 
 from dataclasses import replace
+from unittest.mock import Mock
 
 import numpy as np
 import polars as pl
@@ -10,6 +11,7 @@ from typer.testing import CliRunner
 from fedspectra.cli.main import app
 from fedspectra.client.config import load_client_config
 from fedspectra.client.examples import open_example_store
+from fedspectra.client.loose_keys import LooseKeyResolver
 from fedspectra.client.scored_graphs import ScoredGraphs
 from fedspectra.tables.keys import compute_node_keys
 from tests.client.test_examples import create_version
@@ -206,16 +208,67 @@ def test_erase_keeps_another_spelling_if_matching_was_never_loose(tmp_path):
     assert bank.load_examples().find_stored_keys(bank.compute_keys([1], is_loose=True)).all()
 
 
-@pytest.mark.xfail(
-    reason="exact_matching_orphans_examples: release 0.2 stored no aliases",
-    raises=AssertionError,
-    strict=True,
-)
-def test_correction_reaches_the_examples_of_loose_ids_deleted_before_the_upgrade(tmp_path):
-    delete_accounts_under_loose_matching(bank := Bank(tmp_path, is_qualified=False))
-    store = open_example_store(tmp_path / "state")
-    store.update_examples(lambda stored: replace(stored, aliases=stored.aliases[:0]))
-    bank.write_labels("1", range(6), 0)
+def store_loose_state_of_release_0_2(bank, monkeypatch):
+    """Delete the first 6 accounts under loose matching, and keep only what release 0.2 stored."""
+    bank.set_loose_matching()
+    bank.ingest_files()
+    bank.write_accounts(range(6, ACCOUNT_COUNT))
+    bank.write_labels("0", range(6, FRAUD_COUNT), 1)
+    with monkeypatch.context() as patch:
+        for module in ("store", "ingest.builder"):
+            patch.setattr(f"fedspectra.graph.{module}.READER_VERSION", 2)
+        bank.ingest_files()
+    store = open_example_store(bank.directory / "state")
+    store.update_examples(lambda stored: replace(stored, origin=None, aliases=stored.aliases[:0]))
+
+
+@pytest.mark.parametrize("is_upgraded_first", [False, True])
+def test_corrections_reach_the_loose_examples_of_release_0_2(bank, monkeypatch, is_upgraded_first):
+    exact_config = bank.config_path.read_text()
+    store_loose_state_of_release_0_2(bank, monkeypatch)
+    if is_upgraded_first:
+        bank.ingest_files()
+    bank.config_path.write_text(exact_config)
+    bank.ingest_files()
+    assert np.count_nonzero(bank.load_examples().log.entries["label"]) == FRAUD_COUNT
+    (bank.directory / "labels/invalid.parquet").write_text("PAR1")
+    bank.write_labels("1", range(3, 9), 0)
+    bank.ingest_files()
+
+    entries = (examples := bank.load_examples()).log.entries
+    assert set(entries["key"][entries["label"] > 0]) == {
+        *bank.compute_keys(range(3), is_loose=True),
+        *bank.compute_keys(range(9, FRAUD_COUNT), is_loose=False),
+    }
+    loose_keys = bank.compute_keys(range(ACCOUNT_COUNT), is_loose=True)
+    assert not examples.find_stored_keys(loose_keys[3:]).any()
+    ids = [bank.prefix + each for each in list_ids(range(3))]
+    CliRunner().invoke(app, ["erase", str(bank.config_path), *ids])
+    assert not (examples := bank.load_examples()).find_stored_keys(loose_keys).any()
+    assert not np.isin(examples.aliases, loose_keys).any()
+
+
+def test_loose_examples_of_release_0_2_are_corrected_after_an_interrupted_ingest(bank, monkeypatch):
+    exact_config = bank.config_path.read_text()
+    store_loose_state_of_release_0_2(bank, monkeypatch)
+    bank.config_path.write_text(exact_config)
+    bank.write_labels("1", range(3, 9), 0)
+    with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+        patch.setattr(LooseKeyResolver, "resolve_keys", Mock(side_effect=KeyboardInterrupt))
+        bank.ingest_files()
+    bank.ingest_files()
+
+    assert np.count_nonzero(bank.load_examples().log.entries["label"]) == FRAUD_COUNT - 6
+
+
+def test_loose_examples_of_release_0_2_are_corrected_by_a_part_that_is_ambiguous_alone(
+    bank, monkeypatch
+):
+    exact_config = bank.config_path.read_text()
+    store_loose_state_of_release_0_2(bank, monkeypatch)
+    bank.config_path.write_text(exact_config)
+    bank.write_labels("0", range(6, FRAUD_COUNT), pl.Series(["T"] * (FRAUD_COUNT - 6)))
+    bank.write_labels("1", range(6), pl.Series(["F"] * 6))
     bank.ingest_files()
 
     assert np.count_nonzero(bank.load_examples().log.entries["label"]) == FRAUD_COUNT - 6

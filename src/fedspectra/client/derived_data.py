@@ -4,6 +4,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from fedspectra.client.examples import open_example_store, record_examples
+from fedspectra.client.loose_keys import LooseKeyResolver
 from fedspectra.graph.version import Graph
 from fedspectra.learning.examples import Examples, ExampleSettings
 from fedspectra.protocol.evidence import STREAM_SOURCE
@@ -34,6 +35,7 @@ class DerivedStores:
     ) -> None:
         self._stream = StreamStore(state_directory / "stream")
         self._examples = open_example_store(state_directory)
+        self.loose_keys = LooseKeyResolver(self._examples)
         self._example_settings = example_settings
         self._timeline: Timeline | None = None
 

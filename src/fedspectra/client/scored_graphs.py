@@ -169,13 +169,15 @@ class ScoredGraphs:
         # A snapshot that a crash left unscored goes first, or its new rows would never be scored.
         stored = self.store.get_latest()
         if stored and not stored.is_outdated and stored.account_count >= MIN_ACCOUNT_COUNT:
-            self._publish_snapshot(stored, model_version)
+            self._publish_snapshot(stored, source, model_version)
+        if stored and stored.is_outdated and stored.has_loose_ids:
+            self._derived_stores.loose_keys.mark_keys_as_loose()
         source = replace(source, features=model_version.policy.model.feature_names)
         if (latest := self.store.ingest(source) or stored) is None:
             raise InputError(f"{source.accounts} and {source.transfers} have no complete file yet.")
         with locate_input_errors(source.accounts):
             check_reportable(latest.account_count)
-        self._publish_snapshot(latest, model_version)
+        self._publish_snapshot(latest, source, model_version)
 
     def get_newest(self) -> tuple[Graph, Examples | None] | None:
         """Return the graph and examples that are current, or will be after their signatures."""
@@ -196,13 +198,16 @@ class ScoredGraphs:
         if not entry.flagged and entry.graph_version in self._pinned_snapshot_ids:
             self._trusted_snapshot_id = self._pinned_snapshot_ids[entry.graph_version]
 
-    def _publish_snapshot(self, snapshot: Graph, model_version: ModelVersion) -> None:
+    def _publish_snapshot(
+        self, snapshot: Graph, source: BankSource, model_version: ModelVersion
+    ) -> None:
         previous = self._open_earlier_snapshot(
             self.current.graph.snapshot_id if self.current else None
         )
         if previous and previous.snapshot_id == snapshot.snapshot_id:
             return
         base = self.current.repair if self.current and previous else None
+        self._derived_stores.loose_keys.resolve_keys(source)
 
         def derive_data() -> tuple[Repair, DerivedData]:
             examples = self._derived_stores.record_examples(snapshot, previous, model_version)

@@ -55,14 +55,19 @@ def collect_aliases(
         tables, stored = [], stored[~_find_listed_keys(stored[:, 1], graph)]
     else:
         return stored
-    keys = [examples.log.entries["key"]]
-    for segment in examples.segments:
-        keys += (segment.examples["key"], segment.evidence["key"])
-    stored_keys = pl.Series(np.concatenate(keys)).implode()
+    stored_keys = pl.Series(list_account_keys(examples)).implode()
     selected = [
         each[pl.Series(each[:, 1]).is_in(stored_keys).to_numpy()] for each in (stored, *tables)
     ]
     return np.unique(np.concatenate(selected), axis=0)
+
+
+def list_account_keys(examples: Examples) -> UInt64Array:
+    """Return the key of each label, example and evidence row, with repetitions."""
+    keys = [examples.log.entries["key"]]
+    for segment in examples.segments:
+        keys += (segment.examples["key"], segment.evidence["key"])
+    return np.concatenate(keys)
 
 
 def _find_listed_keys(keys: UInt64Array, graph: Graph) -> NDArray[np.bool_]:

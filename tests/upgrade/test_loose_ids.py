@@ -1,0 +1,27 @@
+"""Examples that release 0.2 stored under loose matching stay reachable under exact matching."""
+
+import numpy as np
+
+from tests.client.test_id_matching import ACCOUNT_COUNT, FRAUD_COUNT, Bank
+from tests.upgrade.releases import RELEASES, extract_release, run_python
+from tests.upgrade.test_qualified_ids import INGEST_FILES
+
+
+async def test_corrections_apply_if_the_upgrade_ends_loose_matching(
+    tmp_path, pytestconfig, monkeypatch
+):
+    with monkeypatch.context() as patch:
+        patch.setattr(Bank, "ingest_files", lambda _: None)
+        bank = Bank(tmp_path, is_qualified=False)
+    tree = extract_release(RELEASES["0.2.0"], pytestconfig.cache.mkdir("released"))
+    exact_config = bank.config_path.read_text()
+    bank.set_loose_matching()
+    for first in (0, 6):
+        bank.write_accounts(range(first, ACCOUNT_COUNT))
+        bank.write_labels("0", range(first, FRAUD_COUNT), 1)
+        await run_python(tree, "-c", INGEST_FILES, bank.config_path)
+    bank.config_path.write_text(exact_config)
+    bank.write_labels("1", range(3, 9), 0)
+    bank.ingest_files()
+
+    assert np.count_nonzero(bank.load_examples().log.entries["label"]) == FRAUD_COUNT - 6
