@@ -11,6 +11,15 @@
   An entry that exists but is no regular file causes no repetition. Each repetition waits 0.25 s: without that, a slow deletion overlapped
   all three listings in 1 of 12 slides.
 - **Cost.** One `lstat` per partition and poll.
-- **Open.** If `rm -r` stalls for a whole listing, the files equal those of a correction, which reads every part again: 1 of 12 slides on
-  an overloaded machine. Waiting before each correction is left to try.
-- **Test.** The last four of `tests/graph/test_deletion_during_listing.py`; the last is expected to fail.
+- **Test.** `tests/graph/test_deletion_during_listing.py`, also for the next two.
+
+## A deletion that outlasts the listing
+
+If `rm -r` stalled for a whole listing, the files equalled those of a correction: 1 of 12 slides on an overloaded machine. An ingest that
+finds a new gap among the stored parts now waits `settle_seconds`, and lists again if more files are gone, up to five times. So deleting a
+part from the middle takes effect 2 s later. A deletion that stalls for longer cannot be told from that one.
+
+## A partition that is moved during the first ingest
+
+A lead from a model's testing. If the moved files had most of the table's bytes, they counted as a mostly invalid table, which stops
+a client without a snapshot. An ingest that fails after a listed file has vanished now starts again, up to five times in all.

@@ -1,5 +1,9 @@
 """Files that replace others are classified together, as one delivery."""
 
+import itertools
+import time
+
+import polars as pl
 import pytest
 
 from tests.graph.delivery_histories import (
@@ -9,7 +13,7 @@ from tests.graph.delivery_histories import (
     deliver_exports,
     find_failure,
 )
-from tests.graph.test_export_jobs import Job, create_values
+from tests.graph.test_export_jobs import ACCOUNT_COUNT, Job, create_values
 from tests.graph.test_undecided_exports import deliver_shards
 
 
@@ -20,7 +24,7 @@ def test_newest_delivery_wins_among_exports_and_corrections(bank, seed):
     assert result == "right", (steps, job.settings)
 
 
-@pytest.mark.parametrize("seed", [*range(4), 11, 16, 41, 63, 79, 92, 111, 128, 139, 151])
+@pytest.mark.parametrize("seed", [*range(4), 11, 16, 41, 63, 79, 92, 111, 128, 139, 151, 1149])
 def test_reviews_survive_the_compactions_of_their_alerts(bank, seed):
     job = ScheduledJob(bank, seed)
     result, steps = find_failure(job, deliver_alerts(job))
@@ -38,6 +42,119 @@ def test_export_with_as_many_rows_as_two_equal_deleted_ones_is_not_their_union(b
     job.check_values()
 
 
+def write_shards(job, name, values, count):
+    """Write `values` to `count` files, without changing `job.expected`."""
+    rows = pl.DataFrame({"account_id": [*values], "label": [*values.values()]})
+    return [
+        job.write_rows(job.directory / f"{name}-{index}.csv", rows.gather_every(count, index))
+        for index in range(count)
+    ]
+
+
+@pytest.mark.parametrize("table", ["labels", "accounts"])
+@pytest.mark.parametrize(("old_count", "new_count"), [(1, 1), (4, 4), (4, 2), (2, 1), (10, 1)])
+@pytest.mark.parametrize("is_review_first", [False, True])
+def test_erasure_under_new_names_keeps_corrections_beside_a_new_review(
+    bank, table, old_count, new_count, is_review_first
+):
+    job, values = Job(bank, table, 0), create_values(20)
+    paths = write_shards(job, "first", values, old_count)
+    job.ingest_values()
+    job.deliver_rows("review-1", {0: 0, 1: 0, 2: 0, 3: 0})
+    job.check_values()
+    del values[50]
+    if is_review_first:
+        job.deliver_rows("review-2", {10: 0, 60: 1})
+    write_shards(job, "second", values, new_count)
+    delete_files(paths)
+    if not is_review_first:
+        job.deliver_rows("review-2", {10: 0, 60: 1})
+    job.check_values()
+
+
+@pytest.mark.parametrize("interval", [1, 300])
+@pytest.mark.parametrize("is_review_merged", [False, True])
+def test_compaction_keeps_corrections_beside_an_unread_review(bank, interval, is_review_merged):
+    job = Job(bank, "labels", 0)
+    job.clock = itertools.count(int(time.time()) - 20 * interval, interval)
+    paths = deliver_shards(job, 0, dict.fromkeys(range(100), 1), [25] * 4)
+    job.deliver_rows("review-1", {0: 0, 30: 0})
+    job.check_values()
+    review_path = job.deliver_rows("review-2", {1: 0})
+    job.move_rows(paths + [review_path] * is_review_merged, job.directory / "merged.csv")
+    job.check_values()
+
+
+@pytest.mark.parametrize("table", ["labels", "accounts"])
+@pytest.mark.parametrize(("old_count", "new_count"), [(2, 1), (3, 2), (4, 2)])
+def test_export_with_fewer_shards_replaces_one_that_took_minutes(bank, table, old_count, new_count):
+    job = Job(bank, table, 0)
+    job.clock = itertools.count(int(time.time()) - 1800, 90)
+    paths = write_shards(job, "first", create_values(20), old_count)
+    job.deliver_rows("manual", {50: 1, 51: 1})
+    job.check_values()
+    job.expected = create_values(21)
+    write_shards(job, "second", job.expected, new_count)
+    delete_files(paths)
+    job.check_values()
+
+
+@pytest.mark.parametrize("review_size", [1, 20])
+def test_export_overrides_an_earlier_correction_beside_a_new_review(bank, review_size):
+    job = Job(bank, "labels", 0)
+    paths = write_shards(job, "first", create_values(20), 3)
+    job.deliver_rows("review-1", {50: 1, 51: 1})
+    job.check_values()
+    job.expected = create_values(21)
+    write_shards(job, "second", job.expected, 2)
+    delete_files(paths)
+    job.deliver_rows("review-2", dict.fromkeys(range(60, 60 + review_size), 1))
+    job.check_values()
+
+
+def add_account_to_export(job, shard_count):
+    """Replace an export of 70% of the table's rows by one with one more id, after a correction."""
+    job.deliver_rows("history", dict.fromkeys(range(85, ACCOUNT_COUNT), 0))
+    values = {key: int(key < 20) for key in range(85)}
+    paths = write_shards(job, "first", {key: values[key] for key in range(84)}, shard_count)
+    job.deliver_rows("manual", {50: 1})
+    job.check_values()
+    write_shards(job, "second", values, shard_count)
+    delete_files(paths)
+    job.expected |= values
+
+
+def test_sharded_export_that_only_adds_an_id_overrides_an_earlier_correction(bank):
+    add_account_to_export(job := Job(bank, "labels", 0), 4)
+    job.check_values()
+
+
+@pytest.mark.xfail(
+    reason="small_export_with_new_id_loses: the files equal a renamed part with one more row",
+    raises=AssertionError,
+    strict=True,
+)
+def test_single_file_export_that_only_adds_an_id_overrides_an_earlier_correction(bank):
+    add_account_to_export(job := Job(bank, "labels", 0), 1)
+    job.check_values()
+
+
+@pytest.mark.xfail(
+    reason="bank13/export_with_fewer_shards_loses: the files equal a compaction of alerts",
+    raises=AssertionError,
+    strict=True,
+)
+def test_fraud_list_with_fewer_shards_overrides_an_earlier_correction(bank):
+    job = Job(bank, "labels", 0)
+    paths = write_shards(job, "first", dict.fromkeys(range(100), 1), 3)
+    job.deliver_rows("manual", {5: 0})
+    job.check_values()
+    job.expected = dict.fromkeys(range(110), 1)
+    write_shards(job, "second", job.expected, 2)
+    delete_files(paths)
+    job.check_values()
+
+
 @pytest.mark.xfail(
     reason="bank11/sharded_export_partly_loses: the files equal those of a compaction",
     raises=AssertionError,
@@ -51,3 +168,13 @@ def test_unchanged_export_with_fewer_shards_overrides_an_earlier_correction(bank
     deliver_shards(job, 1, create_values(1), [120])
     delete_files(paths)
     job.check_values()
+
+
+@pytest.mark.xfail(
+    reason="repartitioned_alerts_count_as_export: the files equal an export with one more id",
+    raises=AssertionError,
+    strict=True,
+)
+def test_reviews_survive_a_repartition_of_their_alerts_with_an_unread_row(bank):
+    job = ScheduledJob(bank, 1198)
+    assert find_failure(job, deliver_alerts(job))[0] == "right"

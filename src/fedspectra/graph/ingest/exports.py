@@ -24,6 +24,7 @@ from fedspectra.graph.ingest.replacements import (
     MAJORITY_SHARE,
     UNIQUE_SHARE,
     classify_replacement,
+    select_replacing_rows,
 )
 from fedspectra.tables.delta_rewrites import find_rewritten_files
 
@@ -176,13 +177,11 @@ class _Comparison:
                     replaced.update(sources)
         if not renamed:
             return kinds
-        replacement = classify_replacement(
-            self._changed_rows.filter(_is_in("path_hash", renamed)),
-            self._saved.filter(_is_in("path_hash", replaced)),
-            self._rows,
-            self._saved,
-        )
-        for file in renamed:
+        replaced_rows = self._saved.filter(_is_in("path_hash", replaced))
+        added = self._changed_rows.filter(_is_in("path_hash", renamed))
+        added = select_replacing_rows(added, replaced_rows)
+        replacement = classify_replacement(added, replaced_rows, self._rows, self._saved)
+        for file in added["path_hash"].unique():
             if replacement == "compaction":
                 kinds[file] = "copy"
             elif replacement == "export" and kinds[file] != "undecided":

@@ -19,39 +19,62 @@ _MIN_PART_INTERVAL_SECONDS = 60
 """Files that are written within a shorter time are shards rather than successive parts."""
 
 
+def select_replacing_rows(added: pl.DataFrame, replaced: pl.DataFrame) -> pl.DataFrame:
+    """Return the rows of `added` without the files that only arrive beside the replacement.
+
+    Such a file, as a new review, has no id of the last-deleted files of `replaced`, or mostly those
+    that another added file has too. The result is empty if the other files repeat too many ids, or
+    have at most half of the rows, as when several exports arrive together.
+    """
+    known = added.join(_select_last_deleted(replaced), "id_hash", "semi")
+    files = _remove_repeated_files(known.select("path_hash", "id_hash").unique())
+    rows = added.join(files, "path_hash", "semi")
+    is_unique = rows["key"].n_unique() >= UNIQUE_SHARE * len(rows)
+    return rows if is_unique and 2 * len(rows) > len(added) else rows.clear()
+
+
 def classify_replacement(
     added: pl.DataFrame, replaced: pl.DataFrame, rows: pl.DataFrame, earlier: pl.DataFrame
 ) -> Literal["export", "compaction"] | None:
     """Return what the files of `added` are together, or None if only each file's peers can tell.
 
     Args:
-        added: The rows of the new files, a subset of the table's present `rows`.
+        added: The result of `select_replacing_rows`, a subset of the table's present `rows`.
         replaced: The rows of the files that they replace, a subset of the saved `earlier` rows.
     """
-    sources = _select_sources(replaced)
-    if sources.is_empty() or added["key"].n_unique() < UNIQUE_SHARE * len(added):
+    sources = _remove_repeated_files(_select_last_deleted(replaced))
+    if sources.is_empty() or added.is_empty():
         return None
     new_rows = added.join(replaced, "row_hash", "anti")
-    has_changed_values = not new_rows.join(sources, "id_hash", "semi").is_empty()
+    # A compaction that includes a correction which no ingest has read also has the earlier row.
+    lost_rows = sources.join(added, "row_hash", "anti")
     duration = _measure_delivery_seconds(sources, earlier)
-    if added["path_hash"].n_unique() < sources["path_hash"].n_unique():
-        if has_changed_values:  # A compaction can include a correction that no ingest has read.
-            return "export" if duration < _MIN_PART_INTERVAL_SECONDS else None
+    if not new_rows.join(lost_rows, "id_hash", "semi").is_empty():
+        return "export" if duration <= _MAX_EXPORT_SECONDS else None
+    source_count = sources["path_hash"].n_unique()
+    if added["path_hash"].n_unique() < source_count:
         is_incremental = duration > _MAX_EXPORT_SECONDS or _has_only_alerts(added, rows)
         return "compaction" if is_incremental else None
+    if duration > _MAX_EXPORT_SECONDS:
+        return "compaction" if _has_only_alerts(added, rows) else None
+    has_most_rows = 2 * len(added) > len(rows)
     if new_rows.is_empty():
-        is_export = len(added) == len(sources) and 2 * len(added) > len(rows)
-    else:
-        is_export = has_changed_values or len(added) >= MAJORITY_SHARE * len(rows)
-    return "export" if is_export and duration <= _MAX_EXPORT_SECONDS else None
+        return "export" if has_most_rows and len(added) == len(sources) else None
+    is_sharded = source_count > 1 and duration < _MIN_PART_INTERVAL_SECONDS
+    if is_sharded and has_most_rows and not _has_only_alerts(added, rows):
+        return "export"
+    return "export" if len(added) >= MAJORITY_SHARE * len(rows) else None
 
 
-def _select_sources(replaced: pl.DataFrame) -> pl.DataFrame:
-    """Return the rows of the last-deleted files, except files whose ids are mostly in others."""
+def _select_last_deleted(replaced: pl.DataFrame) -> pl.DataFrame:
     vanished_at = pl.col("vanished_at").replace(0, pl.UInt32.max())
-    latest = replaced.filter(vanished_at == vanished_at.max())
-    latest = latest.with_columns(is_repeated=pl.col("id_hash").is_duplicated())
-    return latest.filter(pl.col("is_repeated").mean().over("path_hash") < 0.5)
+    return replaced.filter(vanished_at == vanished_at.max())
+
+
+def _remove_repeated_files(rows: pl.DataFrame) -> pl.DataFrame:
+    """Return `rows` without the files in which at least half of the rows have a repeated id."""
+    rows = rows.with_columns(is_repeated=pl.col("id_hash").is_duplicated())
+    return rows.filter(pl.col("is_repeated").mean().over("path_hash") < 0.5)
 
 
 def _measure_delivery_seconds(sources: pl.DataFrame, earlier: pl.DataFrame) -> float:
