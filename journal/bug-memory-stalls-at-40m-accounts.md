@@ -53,3 +53,11 @@ external flows, so a repair ran too.
 The 209 s were [another bug](bug-deletion-during-listing.md), which is fixed; the next slowest part took 35 s. `predict` chose batches, held
 3.4 GiB and scored 9,400 to 10,400 accounts a second. Both runs were stopped for lack of time, at 18% and 6%, so its last step, which
 joins and writes the batches, has not run at this size.
+
+## What stays open
+
+`tests/client/scoring/test_large_bank_limits.py` has an expected failure for a cause of each, at a small scale. Neither measures time or memory.
+
+- **Live scores in 16 GiB.** The transfers of a thousandth of the accounts lie on more pages of a column than the cache's share of the store.
+  Storing them by account would end that, but is a new store format, in which appends and expiry no longer touch only the ends. It was not tried.
+- **The sweep.** An overdue sweep publishes one file between the scores of two parts, so continuous parts make it late.
