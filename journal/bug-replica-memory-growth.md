@@ -1,7 +1,7 @@
 # A replica's resident memory rose with the number of rounds
 
-K36, found by a model running the soak. [Earlier runs](bug-long-history-and-memory.md) reproduced it. **No leak was found on Python 3.11,
-and no source changed.** Python 3.12.0 to 3.12.6 leak, which is open.
+K36, found by a model running the soak. [Earlier runs](bug-long-history-and-memory.md) reproduced it. **No leak was found on Python 3.11.**
+Python 3.12.0 to 3.12.6 leaked, which is fixed.
 
 **Method.** Three replica processes ran the fault tests' stream workload without faults. Every 20 s each collected garbage, trimmed
 its heap and read `mallinfo2`. Sums of the replicas' medians over 2,960 rounds, by quarter of the time:
@@ -26,11 +26,16 @@ So two thirds of the rise from the second quarter to the fourth are mapped block
 and they return to their initial size in between. The rest is at most 5 MiB in all, of which 1.4 are allocated in the heap.
 The run of 6,000 rounds with faults was not repeated, so that its 9% have the same cause is an inference.
 
-**Still open.** `pathlib` interns each file name, and Python 3.12.0 to 3.12.6 never free an interned string
+**The leak on Python 3.12.** `pathlib` interns each file name, and Python 3.12.0 to 3.12.6 never free an interned string
 ([CPython issue 113993](https://github.com/python/cpython/issues/113993)). 20,000 paths left 19,829 blocks on 3.12.1, and none on 3.11.7 or 3.13.0.
-Each blob, segment and staged file has a new name. No replica was measured on 3.12. Excluding those versions in `requires-python` would
-refuse installations that work today, so the installation guide only advises against them. Left to try: `os.path` for the replica's files.
+Each blob, segment and staged file has a new name. A replica on 3.12.1 retained 1,210 names, or 108 KB, in 100 rounds.
+
+**Fix.** On those versions only, the replica and its weighting process give `pathlib` a copy of `sys` whose `intern` does nothing. A bank does not.
+
+**Rejected.** Excluding those versions in `requires-python` would refuse installations that work today. With `os.path` for the replica's files, any
+later use of `pathlib` would leak again, unnoticed on other versions.
 
 **Test.** `tests/coordinator/test_retained_objects.py` counts live allocations by source line after 100 rounds, and fails
-if the frame cache has no limit. It is expected to fail on those Python versions, where it has not been run. It replaces a test of
+if the frame cache has no limit. On 3.12.1 it fails without the fix and passes with it;
+`tests/system/test_path_interning.py` checks the fix on 3.11. The first replaces a test of
 resident memory, which compared rounds before and after the first packs, and so measured the cache.

@@ -6,9 +6,8 @@ import sys
 import time
 import tracemalloc
 
-import pytest
-
 from fedspectra.coordinator.storage import packing
+from fedspectra.system.path_interning import disable_path_interning
 from tests.coordinator.cluster import run_cluster
 from tests.polling import TIMEOUT
 
@@ -34,12 +33,8 @@ def list_growing_lines():
     return [each for each in statistics if each.count > 0.9 * ROUND_COUNT]
 
 
-@pytest.mark.xfail(
-    (3, 12) <= sys.version_info < (3, 12, 7),
-    reason="K36: these Python versions never free a file name that pathlib has interned",
-    strict=False,
-)
 async def test_no_line_retains_an_object_per_round(tmp_path, monkeypatch):
+    disable_path_interning()  # As `run_replica` does.
     monkeypatch.setattr(packing, "MAX_PACK_VERSION_COUNT", PACK_VERSION_COUNT)
     async with run_cluster(tmp_path, {"a": 1}) as cluster:
         await cluster.run_round(0, "a")

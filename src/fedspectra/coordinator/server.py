@@ -22,6 +22,7 @@ from fedspectra.system.allocator import (
     share_malloc_arena,
 )
 from fedspectra.system.event_loop import run_event_loop
+from fedspectra.system.path_interning import disable_path_interning
 
 _THREAD_COUNT = 32
 """Most threads wait for fsync, so their number does not depend on the core count."""
@@ -52,6 +53,7 @@ def serve_replica(config: ReplicaConfig) -> None:
 async def run_replica(config: ReplicaConfig) -> None:
     """Serve as one replica, with its etcd member, until cancelled."""
     share_malloc_arena()
+    disable_path_interning()
     disable_heap_trimming(_MAX_HEAP_BLOCK_BYTES)
     asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(_THREAD_COUNT))
     # Each bank keeps a connection open, and the usual soft limit is 1,024 descriptors.

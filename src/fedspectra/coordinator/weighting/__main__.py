@@ -24,6 +24,7 @@ from fedspectra.protocol.manifest import Contribution
 from fedspectra.protocol.signature import ScoreReport
 from fedspectra.protocol.tensors import get_encoded_length
 from fedspectra.protocol.wire import RELEASE, UpdateMetadata, decode_update_suffix, format_update_id
+from fedspectra.system.path_interning import disable_path_interning
 from fedspectra.weighting import RoundWeigher, RoundWeights
 
 
@@ -156,6 +157,7 @@ def _send_reply(reply: object) -> None:
 
 
 if __name__ == "__main__":
+    disable_path_interning()
     if sys.argv[3:] != [RELEASE]:
         sys.exit(f"release {RELEASE} was installed over the running replica. Restart the replica.")
     # Ctrl-C reaches the whole process group, and the replica then ends this process.
