@@ -19,7 +19,7 @@ from fedspectra.protocol.manifest import (
 from fedspectra.protocol.policy import MIN_QUORUM_PERCENT, is_quorum_share
 from fedspectra.protocol.wire import decode_message, format_update_id
 from fedspectra.weighting.earlier_rules import EarlierRulesChecker
-from fedspectra.weighting.weights import weigh_round
+from fedspectra.weighting.weights import RoundWeights, weigh_round
 
 RELATIVE_TOLERANCE = 1e-9
 """Allowed difference of a recomputed number, since `exp` may round differently on another CPU."""
@@ -172,22 +172,27 @@ def _check_quorum(manifest: Manifest) -> Iterator[str]:
         yield f"it has {count} contributors of {count + len(absent)}; min_contributors is {minimum}"
 
 
-def _check_weights(
-    manifest: Manifest, state: bytes, parent: Manifest, parent_state: bytes
-) -> Iterator[str]:
+def recompute_round(manifest: Manifest, parent_version: int, parent_state: bytes) -> RoundWeights:
+    """Return the weights and the detector state that the scores in `manifest` give."""
     contributions = [
         Contribution(**{name: getattr(each, name) for name in Contribution.__struct_fields__})
         for each in manifest.contributors
     ]
-    recomputed = weigh_round(
+    return weigh_round(
         contributions,
         parent_state,
         manifest.policy,
-        parent.version,
+        parent_version,
         manifest.accepted_baselines,
         manifest.revoked_clients,
         manifest.absent_account_counts,
     )
+
+
+def _check_weights(
+    manifest: Manifest, state: bytes, parent: Manifest, parent_state: bytes
+) -> Iterator[str]:
+    recomputed = recompute_round(manifest, parent.version, parent_state)
     for published, expected in zip(manifest.contributors, recomputed.contributors, strict=True):
         if published == expected:
             continue

@@ -152,9 +152,8 @@ async def test_lost_policy_change_with_an_equal_digest_is_not_replaced_by_its_pa
 async def test_status_names_a_lost_detector_state_that_halts_the_round(tmp_path):
     async with run_cluster(tmp_path, {"a": 1}) as cluster:
         digest = (await cluster.run_round(0, "a")).detector_state_digest
-        await cluster.stop_replicas(0)
         (cluster.get_data_directory(0) / "blobs" / digest).unlink()
-        await cluster.start_replicas(0)
+        await restart_without_manifests(cluster, 1)  # The state cannot be recomputed without it.
         await cluster.submit("a", 1)
         expected = "no replica has the detector state of version 1"
         await wait_until(lambda: expected in cluster.replicas[0].get_status().round.reason)

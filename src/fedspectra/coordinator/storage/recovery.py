@@ -12,6 +12,7 @@ from typing import TypeVar
 from fedspectra.coordinator.health import HealthMonitor
 from fedspectra.coordinator.rounds.records import Batch
 from fedspectra.coordinator.storage.chain import VersionChain
+from fedspectra.coordinator.storage.detector_states import recover_detector_state
 from fedspectra.coordinator.storage.metadata import MetadataStore
 from fedspectra.coordinator.storage.packing import list_pack_ranges
 from fedspectra.coordinator.storage.replication import BlobNotFoundError, ReplicatedStore
@@ -64,6 +65,8 @@ class Recovery:
         self._recovered_version_count = 0
         self._complete_version_count = 0
         self._marker_lock = asyncio.Lock()
+        self._loss_lock = asyncio.Lock()
+        """Keeps one version from recording the loss of a state that another has recomputed."""
         self._saved_version = -1
         self._verified_packs: set[Digest] = set()
         self._previous_names: dict[str, str | None] = {}
@@ -286,7 +289,10 @@ class Recovery:
             try:
                 self._verified_bytes += len(await self._store.read_blob(digest, must_store=True))
             except BlobNotFoundError as error:
-                await self._report_loss(digest, error)
+                is_state = digest == header.detector_state_digest
+                async with self._loss_lock:
+                    if not (is_state and await recover_detector_state(self._store, header)):
+                        await self._report_loss(digest, error)
 
     async def _recover_totals(self) -> None:
         """Verify or fetch the head's private files, and the retained records before them."""
