@@ -17,6 +17,7 @@ from fedspectra.operator.backup import write_backup
 from fedspectra.protocol.errors import ConfigurationError, InputError, StorageError
 from fedspectra.protocol.wire import RejectedError
 from tests.coordinator.cluster import run_cluster
+from tests.coordinator.restore.steps import delete_kit_revocations
 from tests.polling import TIMEOUT, wait_until
 
 
@@ -94,6 +95,7 @@ async def test_older_backup_keeps_a_revocation_that_the_replica_knows(cluster):
         await operator.revoke("b")
     await cluster.get_status()
     await cluster.stop_replicas(0, 1, 2)
+    delete_kit_revocations(cluster)
     restored = await restore_replica(
         cluster.configs[0], 2, cluster.directory / "backup", discard_later_data=True
     )
@@ -112,6 +114,7 @@ async def test_older_backup_keeps_a_revocation_without_any_etcd_data(cluster, ow
         lambda: all(key_digest in read_revoked_keys(c.data_directory) for c in cluster.configs)
     )
     await cluster.stop_replicas(0, 1, 2)
+    delete_kit_revocations(cluster)
     if own_disk == "unreadable":
         shutil.rmtree(cluster.get_data_directory(1))
         find_etcd_file(cluster, 0, "db").write_bytes(b"damaged" * 10_000)

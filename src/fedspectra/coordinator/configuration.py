@@ -7,6 +7,7 @@ import logging
 from collections.abc import Callable
 
 from fedspectra.coordinator.config import ReplicaConfig
+from fedspectra.coordinator.kit_revocations import record_configuration
 from fedspectra.protocol.errors import ConfigurationError
 
 logger = logging.getLogger(__name__)
@@ -25,6 +26,7 @@ async def follow_configuration(config: ReplicaConfig, is_ready: Callable[[], boo
     requests: dict[str, asyncio.Task[None]] = {}
     async with contextlib.aclosing(pools), asyncio.TaskGroup() as tasks:
         tasks.create_task(_exit_on_revocation(config))
+        tasks.create_task(_record_in_kit(config))
         for poll_count in itertools.count():
             if not is_ready() or poll_count % _READY_POLL_DIVISOR == 0:
                 for name, pool in pools.items():
@@ -36,6 +38,16 @@ async def follow_configuration(config: ReplicaConfig, is_ready: Callable[[], boo
                     await asyncio.to_thread(store.write_file)
                 except OSError as error:
                     logger.warning("saving the configuration will be repeated: %s", error)
+
+
+async def _record_in_kit(config: ReplicaConfig) -> None:
+    """Record each signed configuration in the kit, for a restore after the loss of every disk."""
+    recorded = None
+    while True:
+        if (signed := config.configuration.signed).signature and signed != recorded:
+            await asyncio.to_thread(record_configuration, config, signed)
+            recorded = signed
+        await asyncio.sleep(_POLL_INTERVAL)
 
 
 async def _exit_on_revocation(config: ReplicaConfig) -> None:

@@ -7,7 +7,6 @@ per key, named `DIGEST.BANK_ID`. That directory is still read.
 import asyncio
 import contextlib
 import logging
-import time
 from collections.abc import Collection, Sequence
 from functools import partial
 from pathlib import Path
@@ -18,11 +17,13 @@ from fedspectra.coordinator import audit
 from fedspectra.coordinator.config import ReplicaConfig
 from fedspectra.coordinator.enrollment import describe_change, find_revoked_keys
 from fedspectra.coordinator.etcd.gateway import EtcdError, EtcdGateway
+from fedspectra.coordinator.kit_revocations import read_revocations, record_revocations
 from fedspectra.coordinator.storage.metadata import MetadataStore, read_enrollments
 from fedspectra.coordinator.storage.state_files import (
     read_saved_operator_state,
     save_operator_state,
 )
+from fedspectra.pki import layout
 from fedspectra.protocol.base import ClientId, Digest, compute_digest
 from fedspectra.protocol.errors import StorageError
 from fedspectra.protocol.kit import Enrollment
@@ -39,13 +40,21 @@ _WATCH_TIMEOUT = 60.0
 
 def read_revoked_keys(data_directory: Path) -> dict[Digest, ClientId]:
     """Return the digest of each key whose revocation is saved, with the bank that had it."""
-    return find_revoked_keys(list_lost_revocations(data_directory, "", ()))
+    return find_revoked_keys(_list_saved_revocations(data_directory, "", ()))
 
 
 def list_lost_revocations(
+    config: ReplicaConfig, audit_log: Sequence[AuditRecord]
+) -> list[AuditRecord]:
+    """Return the revocations in the replica's data directory and kit that `audit_log` lacks."""
+    records = _list_saved_revocations(config.data_directory, config.name, audit_log)
+    directory = config.kit_directory / layout.REVOCATIONS
+    return records + _read_missing_records(directory, config.name, (*audit_log, *records))
+
+
+def _list_saved_revocations(
     data_directory: Path, replica_name: str, audit_log: Sequence[AuditRecord]
 ) -> list[AuditRecord]:
-    """Return the saved revocations of banks and observers that `audit_log` lacks."""
     saved = read_saved_operator_state(data_directory)
     saved_log, known_records = saved.audit_log if saved else (), set(audit_log)
     revoked_details = {_describe_revocation(key) for key in find_revoked_keys(saved_log)}
@@ -55,21 +64,22 @@ def list_lost_revocations(
         if record not in known_records
         and (record.action == "revoke-observer" or record.detail in revoked_details)
     ]
-    known_details = {each.detail for each in (*audit_log, *saved_log) if each.action == "revoke"}
     directory = data_directory / _DIRECTORY_NAME
-    for path in sorted(directory.iterdir()) if directory.exists() else ():
-        key_digest, _, client_id = path.name.partition(".")
-        if (detail := _describe_revocation(key_digest)) not in known_details:
-            records.append(
-                AuditRecord(
-                    recorded_at=time.time(),
-                    operator=replica_name,
-                    action="revoke",
-                    subject=client_id,
-                    detail=detail,
-                )
-            )
-    return records
+    return records + _read_missing_records(directory, replica_name, (*audit_log, *saved_log))
+
+
+def _read_missing_records(
+    directory: Path, replica_name: str, audit_log: Sequence[AuditRecord]
+) -> list[AuditRecord]:
+    """Return the record of each file in `directory` whose revocation `audit_log` lacks."""
+    known_details = {each.detail for each in audit_log if each.action == "revoke"}
+    known_observers = {each.subject for each in audit_log if each.action == "revoke-observer"}
+    return [
+        each
+        for each in read_revocations(directory, replica_name)
+        if each.detail not in known_details
+        and (each.action == "revoke" or each.subject not in known_observers)
+    ]
 
 
 def apply_revocations(key_digests: Collection[Digest], enrollment: Enrollment | None) -> Enrollment:
@@ -100,19 +110,18 @@ class RevocationMirror:
     def __init__(
         self, config: ReplicaConfig, gateway: EtcdGateway, metadata: MetadataStore
     ) -> None:
-        self._name = config.name
-        self._data_directory = config.data_directory
+        self._config = config
         self._gateway = gateway
         self._metadata = metadata
         self._saved_state: OperatorState | None = None
+        self._recorded_count = 0
+        """The length of the audit log at the latest `record_revocations`."""
 
     async def repeat_lost_revocations(self) -> None:
         """Repeat each saved revocation that the audit log lacks, as it may after a restore."""
         await self._metadata.write_barrier()
         audit_log = await audit.read_audit_log(self._gateway)
-        lost_records = await asyncio.to_thread(
-            list_lost_revocations, self._data_directory, self._name, audit_log
-        )
+        lost_records = await asyncio.to_thread(list_lost_revocations, self._config, audit_log)
         revoke = partial(apply_revocations, find_revoked_keys((*audit_log, *lost_records)))
         for client_id, enrollment in self._metadata.view.state.enrollments.items():
             if revoke(enrollment) != enrollment:
@@ -142,8 +151,11 @@ class RevocationMirror:
     async def _save_state(self) -> int:
         """Return the etcd revision that the saved state is of."""
         state, revision = await read_operator_state(self._gateway)
+        if len(state.audit_log) != self._recorded_count:
+            await asyncio.to_thread(record_revocations, self._config.kit_directory, state.audit_log)
+            self._recorded_count = len(state.audit_log)
         if state != self._saved_state:
-            await asyncio.to_thread(save_operator_state, self._data_directory, state)
+            await asyncio.to_thread(save_operator_state, self._config.data_directory, state)
             self._saved_state = state
         return revision
 

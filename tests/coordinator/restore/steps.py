@@ -5,6 +5,7 @@ import shutil
 from fedspectra.coordinator.restore import restore_replica
 from fedspectra.operator import OperatorClient
 from fedspectra.operator.backup import write_backup
+from fedspectra.pki import layout
 from tests.polling import TIMEOUT
 
 
@@ -17,9 +18,17 @@ async def back_up(cluster, name="backup"):
         return (await write_backup(operator, cluster.directory / name)).backup
 
 
-async def stop_cluster(cluster, *lost_indices):
+def delete_kit_revocations(cluster):
+    """Leave the replicas' kits without their revocations, as offline copies are."""
+    for directory in cluster.directory.glob(f"replicas/*/{layout.REVOCATIONS}"):
+        shutil.rmtree(directory, ignore_errors=True)
+
+
+async def stop_cluster(cluster, *lost_indices, keeps_kit_revocations=False):
     """Stop every replica, and delete the data directories `lost_indices`."""
     await cluster.stop_replicas(*cluster.replicas)
+    if not keeps_kit_revocations:
+        delete_kit_revocations(cluster)
     for index in lost_indices:
         shutil.rmtree(cluster.get_data_directory(index))
 

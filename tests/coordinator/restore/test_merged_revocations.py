@@ -31,7 +31,7 @@ def create_state(*changes):
 
 @pytest.fixture
 def config(tmp_path):
-    return SimpleNamespace(data_directory=tmp_path, name="replica")
+    return SimpleNamespace(data_directory=tmp_path, kit_directory=tmp_path, name="replica")
 
 
 def test_revocation_in_either_branch_survives_every_merge(config):

@@ -205,7 +205,7 @@ async def test_restore_ends_the_halt_after_a_proof_of_a_lost_version(tmp_path):
 
 
 @pytest.mark.xfail(
-    reason="K30: no replica or backup knows a revocation after the backup once every disk is lost",
+    reason="K30: an offline kit and the backup both predate the revocation",
     strict=True,
     raises=AssertionError,
 )
@@ -214,6 +214,8 @@ async def test_revocation_after_the_backup_survives_the_loss_of_every_disk(tmp_p
         await back_up(cluster)
         async with open_operator(cluster) as operator:
             await operator.revoke("b")
+        await cluster.stop_replicas(0)
+        await cluster.start_replicas(0)  # A ready replica has recorded every revocation.
         await stop_cluster(cluster, 0)
         await restore_cluster(cluster, None, "backup")
         response = await cluster.request_replica(0, "b", "GET", "/v1/versions/latest/model")

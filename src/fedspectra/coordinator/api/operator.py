@@ -18,6 +18,7 @@ from fedspectra.coordinator.enrollment import (
     validate_enrollment,
 )
 from fedspectra.coordinator.http.messages import Request, Response, create_json_response
+from fedspectra.coordinator.kit_revocations import OBSERVER_REVOCATION_DETAIL
 from fedspectra.coordinator.revocations import read_operator_state
 from fedspectra.coordinator.rounds.deferral import check_round_change
 from fedspectra.coordinator.storage.metadata import read_head
@@ -127,7 +128,7 @@ async def post_renewal(context: ApiContext, request: Request) -> Response:
 @ROUTES.add_route("POST", "/v1/observers/(?P<name>[^/]+)/revocation", "operator")
 async def post_observer_revocation(context: ApiContext, request: Request) -> Response:
     validate_name(name := request.path_parameters["name"])
-    record = create_audit_record(request, "revoke-observer", name, "every kit of this name")
+    record = create_audit_record(request, "revoke-observer", name, OBSERVER_REVOCATION_DETAIL)
     operation_id = compute_digest(f"{record.action} {name}".encode())[:32]
     await audit.record_operation(context.replica.member.gateway, operation_id, record)
     _log_record(record)

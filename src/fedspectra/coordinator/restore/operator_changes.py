@@ -42,7 +42,7 @@ def merge_operator_states(config: ReplicaConfig, states: Sequence[OperatorState]
         for client_id, enrollment in state.enrollments.items():
             if enrollment.change_count > enrollments.setdefault(client_id, enrollment).change_count:
                 enrollments[client_id] = enrollment
-    audit_log += list_lost_revocations(config.data_directory, config.name, audit_log)
+    audit_log += list_lost_revocations(config, audit_log)
     audit_log += _list_cancelled_revocations(states, audit_log)
     counts = _count_acceptances(states, audit_log)
     enrollments = {

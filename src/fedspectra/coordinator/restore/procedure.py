@@ -20,6 +20,7 @@ from fedspectra.coordinator.etcd.storage import (
     open_member_storage,
     open_scratch_storage,
 )
+from fedspectra.coordinator.kit_revocations import read_recorded_configuration
 from fedspectra.coordinator.restore.blobs import lacks_backup_blob, select_complete_point
 from fedspectra.coordinator.restore.candidates import (
     add_scanned_points,
@@ -165,12 +166,14 @@ async def restore_replica(
 
 
 def _load_backup(config: ReplicaConfig, backup_path: Path) -> Backup:
-    """Return the backup at `backup_path`, and adopt its configuration if that is later."""
+    """Return the backup at `backup_path`, and adopt its or the kit's configuration if later."""
     backup = read_backup(backup_path)
     if backup.authority_digest != read_authority_digest(config.kit_directory):
         raise InputError(f"{backup_path} is the backup of another consortium.")
     if (path := locate_backup_file(backup_path).with_name(CONFIGURATION_FILE)).exists():
         config.configuration.adopt_record(decode_message(path.read_bytes(), SignedConfiguration))
+    if recorded := read_recorded_configuration(config):
+        config.configuration.adopt_record(recorded)
     return backup
 
 

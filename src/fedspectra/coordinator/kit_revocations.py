@@ -1,0 +1,109 @@
+"""The record of revocations in a replica's kit, which outlasts the data directory.
+
+`revocations/` has the audit record of each one: `DIGEST.BANK_ID` for a bank's key, and
+`observer.NAME` for an observer. Its `configuration.json` has the replaced keys. Only `restore`
+reads that file, so a replica with an empty disk starts as it would without it.
+"""
+
+import contextlib
+import logging
+import re
+import time
+from collections.abc import Sequence
+from pathlib import Path
+
+import msgspec
+
+from fedspectra.coordinator.config import ReplicaConfig
+from fedspectra.coordinator.enrollment import describe_change, find_revoked_keys
+from fedspectra.pki import layout
+from fedspectra.protocol.configuration import CONFIGURATION_FILE, SignedConfiguration
+from fedspectra.protocol.errors import ProtocolError
+from fedspectra.protocol.kit import NAME_PATTERN, Enrollment
+from fedspectra.protocol.operator import AuditAction, AuditRecord
+from fedspectra.protocol.wire import decode_reply
+from fedspectra.system.files import create_directory, write_atomically
+
+logger = logging.getLogger(__name__)
+
+OBSERVER_REVOCATION_DETAIL = "every kit of this name"
+_OBSERVER_PREFIX = "observer"
+
+
+def record_revocations(kit_directory: Path, audit_log: Sequence[AuditRecord]) -> None:
+    """Add the revocations of `audit_log` to the kit. A failure is only logged."""
+    directory = kit_directory / layout.REVOCATIONS
+    revoked_keys = find_revoked_keys(audit_log)
+    records = {}
+    for record in audit_log:
+        if record.action == "revoke-observer":
+            records[f"{_OBSERVER_PREFIX}.{record.subject}"] = record
+        for key_digest in find_revoked_keys([record]).keys() & revoked_keys.keys():
+            records[f"{key_digest}.{record.subject}"] = record
+    try:
+        for name in records.keys() - {path.name for path in directory.glob("*")}:
+            create_directory(directory)
+            write_atomically(directory / name, msgspec.json.encode(records[name]))
+    except OSError as error:
+        logger.warning(
+            "cannot record the revocations in the kit: %s. Back up after each revocation.", error
+        )
+
+
+def record_configuration(config: ReplicaConfig, signed: SignedConfiguration) -> None:
+    """Save `signed` in the kit, unless that has a later one. A failure is only logged."""
+    recorded, verify = read_recorded_configuration(config), config.configuration.verify_signature
+    if recorded and verify(recorded).sequence >= verify(signed).sequence:
+        return
+    try:
+        create_directory(directory := config.kit_directory / layout.REVOCATIONS)
+        write_atomically(directory / CONFIGURATION_FILE, msgspec.json.encode(signed))
+    except OSError as error:
+        logger.warning("cannot record the configuration in the kit: %s. Back up now.", error)
+
+
+def read_recorded_configuration(config: ReplicaConfig) -> SignedConfiguration | None:
+    """Return what `record_configuration` has saved, or None if it is missing or damaged."""
+    path = config.kit_directory / layout.REVOCATIONS / CONFIGURATION_FILE
+    try:
+        signed = decode_reply(path.read_bytes(), SignedConfiguration)
+        config.configuration.verify_signature(signed)
+    except (FileNotFoundError, NotADirectoryError):
+        return None
+    except (OSError, ProtocolError) as error:
+        logger.warning("ignoring %s: %s", path, error)
+        return None
+    return signed
+
+
+def read_revocations(directory: Path, replica_name: str) -> list[AuditRecord]:
+    """Return the audit record of each revocation in `directory`.
+
+    The name of a file suffices: an empty or damaged one gets a new record by `replica_name`.
+    """
+    records = []
+    for path in sorted(directory.glob("*")):
+        prefix, _, subject = path.name.partition(".")
+        if not NAME_PATTERN.fullmatch(subject):
+            continue
+        action: AuditAction
+        if prefix == _OBSERVER_PREFIX:
+            action, detail = "revoke-observer", OBSERVER_REVOCATION_DETAIL
+        elif re.fullmatch("[0-9a-f]{64}", prefix):
+            action, detail = describe_change(None, Enrollment(0, prefix, revoked=True))
+        else:
+            continue
+        recorded_at, operator = time.time(), replica_name
+        with contextlib.suppress(OSError, ProtocolError):
+            saved = decode_reply(path.read_bytes(), AuditRecord)
+            recorded_at, operator = saved.recorded_at, saved.operator
+        records.append(
+            AuditRecord(
+                recorded_at=recorded_at,
+                operator=operator,
+                action=action,
+                subject=subject,
+                detail=detail,
+            )
+        )
+    return records
