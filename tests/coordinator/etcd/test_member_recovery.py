@@ -83,9 +83,23 @@ async def read_item(cluster, index):
     return (await cluster.retry_request(lambda: gateway.read_range("key"))).items[0]
 
 
-@pytest.mark.parametrize(("is_compared", "write_count"), [(True, 3), (False, 1), (False, 3)])
+CREATE_REVISION = rb"\x0a\x03key\x10(.)"
+RECORD_REVISION = rb"\x00{5}(.).._\x00{8}\x0a\x03key\x10"
+"""In the bbolt key of the record. With a flip there, etcd starts, and crashes at a read."""
+
+
+@pytest.mark.parametrize(
+    ("is_compared", "write_count", "pattern"),
+    [
+        (True, 3, CREATE_REVISION),
+        (False, 1, CREATE_REVISION),
+        (False, 3, CREATE_REVISION),
+        (False, 1, RECORD_REVISION),
+    ],
+    ids=["compared", "written", "rewritten", "record"],
+)
 async def test_flipped_revision_does_not_spread_in_a_snapshot(
-    tmp_path, monkeypatch, is_compared, write_count
+    tmp_path, monkeypatch, is_compared, write_count, pattern
 ):
     monkeypatch.setattr(verification, "CHECK_INTERVAL", 0.5 if is_compared else 3600.0)
     async with MemberCluster(tmp_path, 3) as cluster:
@@ -108,8 +122,10 @@ async def test_flipped_revision_does_not_spread_in_a_snapshot(
         await asyncio.sleep(1)  # etcd commits its database every 100 ms.
         await cluster.stop_members(leader)
         content = bytearray(storage.database_path.read_bytes())
-        for match in list(re.finditer(b"\x0a\x03key\x10", content)):
-            content[match.end()] ^= 1  # The first byte of `create_revision`.
+        matches = list(re.finditer(pattern, content, re.DOTALL))
+        assert matches
+        for match in matches:
+            content[match.start(1)] ^= 1
         storage.database_path.write_bytes(content)
         cluster.start_members(0, 1, 2)
         await cluster.wait_until_ready()

@@ -214,6 +214,9 @@ class MemberAdmission:
             self.record_exit(InvalidDataError(str(error)))
             raise
         except (EtcdExitedError, FileNotFoundError) as error:
+            if isinstance(error, EtcdExitedError) and error.reports_damage:
+                self.record_exit(error)
+                raise
             logger.warning("starting etcd on a database that could not be checked: %s", error)
         self._checked_data = data
 

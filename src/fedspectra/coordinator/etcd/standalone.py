@@ -8,13 +8,20 @@ from collections.abc import AsyncIterator
 from dataclasses import replace
 
 from fedspectra.coordinator.config import ReplicaConfig
-from fedspectra.coordinator.etcd.gateway import BARRIER_KEY, EtcdGateway, EtcdUnavailableError
+from fedspectra.coordinator.etcd.gateway import (
+    BARRIER_KEY,
+    EtcdChecksumError,
+    EtcdGateway,
+    EtcdUnavailableError,
+)
 from fedspectra.coordinator.etcd.process import create_cluster_flags, create_session, run_etcd
 from fedspectra.coordinator.etcd.storage import MemberStorage, open_scratch_storage
 from fedspectra.coordinator.listening import Endpoint, find_peer_interface
 
 _RETRY_DELAY = 0.05
 _START_TIMEOUT = 60.0
+_EXIT_TIMEOUT = 1.0
+_ANY_FREE_PORT = 0
 
 
 @contextlib.asynccontextmanager
@@ -23,7 +30,8 @@ async def run_standalone_member(
 ) -> AsyncIterator[EtcdGateway]:
     """Run etcd on `storage` as the only member. This removes the other members from its data."""
     loopback = find_peer_interface(config.address.peer_endpoint[0], other_hosts=())
-    config = replace(config, etcd_listen_address=Endpoint(loopback, config.address.peer_port))
+    # No peer connects, and a proxy on this machine may listen at the advertised port.
+    config = replace(config, etcd_listen_address=Endpoint(loopback, _ANY_FREE_PORT))
     flags = create_cluster_flags({config.name: config.address.peer_url}, "new")
     if storage.wal_directory.exists():
         flags.append("--force-new-cluster")
@@ -34,7 +42,13 @@ async def run_standalone_member(
     async with create_session(storage) as session, run_etcd(config, storage, flags):
         gateway.enable(session)
         await _wait_for_leader(gateway)
-        yield gateway
+        try:
+            yield gateway
+        except EtcdUnavailableError as error:
+            if not isinstance(error, EtcdChecksumError):
+                # If etcd has crashed, `run_etcd` replaces the connection error with its report.
+                await asyncio.sleep(_EXIT_TIMEOUT)
+            raise
 
 
 @contextlib.asynccontextmanager
