@@ -40,8 +40,7 @@ timeouts have doubled often enough. Every round committed. First rounds with 200
 | 0.3, in ten processes, to rule out the banks' own event loop | 71 | 47 | 6,374 |
 | The same, with four times the timeout for connecting | 90 | 48 | 4,078 |
 
-The longer timeout did not shorten the round, and would slow the failover from a dead host, so it was not kept. **Left to try:** a replica
-that limits its handshakes in progress, so that it answers the connected banks in time, and skips connections that their bank has already closed.
+The longer timeout did not shorten the round, and would slow the failover from a dead host, so it was not kept. [The handshake queue](bug-connection-burst.md) followed.
 
 **Test.** `tests/coordinator/load/test_connection_burst.py`, expected to fail. With slowed handshakes, 30 banks made 121, against 31 without.
 
@@ -77,10 +76,7 @@ MiB of the three replicas together, by quarter:
 **So it shows on both,** within the soak's bound of 1.15. The last quarter also had a lower load average and faster rounds. A third run, of 2,400 rounds,
 sampled each replica's allocator. From the second quarter of its time to the fourth, the allocated bytes rose by 2 to 8 MiB, the free heap by 4 MiB,
 and the Python blocks by 3,000 to 3,900. So in real processes it is not only fragmentation. A replica keeps each version's round and header digest, which
-may be those blocks. **Left to try:** attributing the allocated bytes with `tracemalloc`.
-
-**Test.** `tests/faults/test_memory_growth.py`, expected to fail. It measured a rise of 14%. It can afford only 600 rounds, and so
-includes the steeper growth of the first ones.
+may be those blocks. [A later run](bug-replica-memory-growth.md) attributed them.
 
 ## Tests
 

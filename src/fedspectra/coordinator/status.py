@@ -64,7 +64,8 @@ def describe_round(
     elif phase == "aggregating" and lost_inputs:
         reason = (
             f"The round cannot be aggregated, because no replica has the {lost_inputs[0]} state of "
-            f"version {header.version}. Stop the replicas, and run `fedspectra restore`."
+            f"version {header.version}. Stop the replicas, and run `fedspectra restore` with "
+            "--backup if a backup has that file, or else with --discard-later-data."
         )
     elif phase == "aggregating":
         reason = f"The round is sealed, and its {len(state.updates)} updates are being aggregated."

@@ -54,6 +54,7 @@ from fedspectra.coordinator.storage.state_files import (
 from fedspectra.pki.authority import read_authority_digest
 from fedspectra.protocol.configuration import CONFIGURATION_FILE, SignedConfiguration
 from fedspectra.protocol.errors import ConfigurationError, InputError
+from fedspectra.protocol.manifest import WEIGHTING_RULES, Manifest
 from fedspectra.protocol.operator import (
     AuditRecord,
     Backup,
@@ -162,7 +163,28 @@ async def restore_replica(
         save_restore_point(disk, point)
         transactions = _list_transactions(operator_state, audit_record, record)
         await _replace_member(config, storage, state, transactions)
+        _log_conditions(disk, point, local, discard_later_data)
     return RestoreResult(point.version, version_floor, audit_record.detail)
+
+
+def _log_conditions(
+    disk: DiskStore, point: RestorePoint, local: LocalStates, discard_later_data: bool
+) -> None:
+    """Warn of the states of the other replicas in which the restore of `point` has no effect."""
+    if local.points and local.points[0].version > point.version and not discard_later_data:
+        logger.warning(
+            "a replica whose etcd data has version %d cancels this restore. Unless one has that "
+            "version's files, repeat the restore now with --discard-later-data",
+            local.points[0].version,
+        )
+    header = read_header(disk, point.header_digest)
+    content = disk.read_blob(header.manifest_digest) if header else None
+    if content and decode_message(content, Manifest).weighting_rules < WEIGHTING_RULES:
+        logger.warning(
+            "an earlier release committed version %d. Upgrade every replica before you start it, "
+            "because no earlier release can read this restore",
+            point.version,
+        )
 
 
 def _load_backup(config: ReplicaConfig, backup_path: Path) -> Backup:

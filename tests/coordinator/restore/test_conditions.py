@@ -1,0 +1,54 @@
+"""A restore names the states of the other replicas in which it has no effect."""
+
+import msgspec
+import pytest
+
+from fedspectra.coordinator.restore import procedure, restore_replica
+from fedspectra.coordinator.restore.record import RestoreRecord, create_restore_entries
+from fedspectra.protocol.manifest import WEIGHTING_RULES
+from fedspectra.protocol.operator import RestorePoint
+from tests.coordinator.cluster import run_cluster
+from tests.coordinator.restore.steps import restore_cluster, stop_cluster
+
+
+async def test_restore_without_a_lost_version_names_the_option_that_ends_the_halt(tmp_path, caplog):
+    async with run_cluster(tmp_path, {"a": 1}, replica_count=3) as cluster:
+        await cluster.run_round(0, "a")
+        digest = (await cluster.run_round(1, "a")).model_digest
+        await cluster.stop_replicas(0)
+        await cluster.start_replicas(0)  # A ready replica has every file.
+        await stop_cluster(cluster)
+        for index in range(3):
+            (cluster.get_data_directory(index) / "blobs" / digest).unlink(missing_ok=True)
+        await restore_replica(cluster.load_config(0), 100, None)
+        assert "repeat the restore now with --discard-later-data" in caplog.text
+
+        caplog.clear()
+        assert (await restore_cluster(cluster, 100, discard_later_data=True)).version == 1
+        assert "cancels this restore" not in caplog.text
+        assert (await cluster.run_round(101, "a")).version == 102
+
+
+@pytest.mark.parametrize("is_earlier_release", [False, True])
+async def test_restore_of_an_earlier_release_asks_for_the_upgrade(
+    tmp_path, monkeypatch, caplog, is_earlier_release
+):
+    async with run_cluster(tmp_path, {"a": 1}) as cluster:
+        await cluster.run_round(0, "a")
+        await stop_cluster(cluster)
+        monkeypatch.setattr(procedure, "WEIGHTING_RULES", WEIGHTING_RULES + is_earlier_release)
+        await restore_replica(cluster.load_config(0), 100, None)
+    assert ("Upgrade every replica" in caplog.text) == is_earlier_release
+    assert "cancels this restore" not in caplog.text
+
+
+@pytest.mark.xfail(
+    reason="restore_during_upgrade_halts: release 0.2 refuses the new fields",
+    raises=AssertionError,
+    strict=True,
+)
+def test_restore_record_has_only_the_fields_of_release_0_2():
+    point = RestorePoint(version=1, header_digest="0" * 64)
+    [entry] = create_restore_entries(RestoreRecord(point.header_digest, 100, {}, point))
+    expected = {"header_digest", "version_floor", "enrollments"}
+    assert msgspec.json.decode(entry.value).keys() == expected
