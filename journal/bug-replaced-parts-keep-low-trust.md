@@ -30,6 +30,8 @@ incident; the case without is a strict xfail. Test: `test_trust_follows_the_rest
 
 **Last.** For a drop that only reconciliation showed, and a lost shard without a day of earlier rows, the bank stores the distinct sampled rows
 of the period when the incident closes. The rows that it gains later, over those that the incident's rate implies, are the correction. Moved parts
-and copies gain none. That xfail now passes. Parts that are replaced before the incident closes, or before a loss of the stream's state, do not
-count, and any distinct rows count, whether true or not. Weak faults stay open. Cost: one read of the sample per closed drop and per later change
+and copies gain none. That xfail now passes. Parts that are replaced before the incident closes, or before a loss of the stream's state, did not
+count, and any distinct rows count, whether true or not. Weak faults stayed open. Cost: one read of the sample per closed drop and per later change
 of earlier rows, and a field of the stream log. Test: `tests/signature/stream/test_refills.py`, in process with given reconciliation scores.
+
+See [early refills](bug-early-refill-keeps-low-trust.md) and [weak faults](bug-weak-fault-keeps-low-trust.md) for what followed.

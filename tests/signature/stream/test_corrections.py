@@ -161,3 +161,37 @@ def test_correction_of_phantoms_outlasts_a_later_full_read(tmp_path):
     assert bank.run_steps(24)[-1].trust > 0.98
     bank.restart("graphs")
     assert bank.run_steps(2)[-1].trust > 0.98
+
+
+WEAK_FAULT_WITH_DATES = pytest.mark.xfail(
+    reason="With dates only, the worst healthy slots of a date deviate as much as a weak fault",
+    raises=AssertionError,
+    strict=True,
+)
+
+
+@pytest.mark.parametrize(
+    ("fault", "share", "seed", "has_dates"),
+    [
+        *(("wrong_mapping", 0.11, seed, False) for seed in range(2)),
+        *(("amount_scale", 0.38, seed, False) for seed in range(2)),
+        pytest.param("wrong_mapping", 0.1, 2, True, marks=WEAK_FAULT_WITH_DATES),
+    ],
+)
+def test_trust_returns_with_the_true_rows_of_a_weak_fault(tmp_path, fault, share, seed, has_dates):
+    def corrupt_share(rows):
+        affected = sample_share(rows, share)
+        unaffected = rows.join(affected, rows.columns, how="anti")
+        return pl.concat([unaffected, FAULTS[fault](affected)]).sort("timestamp", "amount")
+
+    bank = RunningBank(tmp_path, seed, has_dates, step_count=110)
+    bank.run_steps(4)
+    bank.run_steps(70, corrupt_share)
+    (incident,) = (before := bank.run_steps(30)[-1]).incidents
+    assert not incident.is_open and max(incident.evidence.values()) < 1.5 and before.trust < 0.97
+    (bank.parts / "part-10.parquet").rename(bank.parts / "moved.parquet")
+    bank.poll()
+    assert bank.run_steps(1)[-1].feed.corrections == ()
+    (bank.parts / "moved.parquet").unlink()
+    replace_parts(bank, range(5, 75))
+    assert bank.run_steps(2)[-1].trust > 0.99

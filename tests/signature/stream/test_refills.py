@@ -6,7 +6,7 @@ import pytest
 from fedspectra.protocol.evidence import Evidence, Interval, Score
 from tests.signature.stream import running_bank
 from tests.signature.stream.feeds import HISTORY_END
-from tests.signature.stream.running_bank import RunningBank, sample_share
+from tests.signature.stream.running_bank import DAY, RunningBank, sample_share
 from tests.signature.stream.test_corrections import replace_parts
 
 FAULTY_STEPS = range(3, 39)
@@ -15,11 +15,14 @@ DROP_RATE = 0.1
 
 @pytest.fixture
 def bank(tmp_path, monkeypatch, request):
+    return run_drop(tmp_path, monkeypatch, getattr(request, "param", None))
+
+
+def run_drop(directory, monkeypatch, change_parts=None, deliver=None):
     """Return a bank with a closed drop of `DROP_RATE`, from scores of `missing_rows`.
 
-    With a true `request.param`, its parts were replaced before the incident closed.
+    `change_parts(bank)` runs before the incident closes. `deliver` is that of `run_steps`.
     """
-    is_replaced = getattr(request, "param", False)
     create_contribution, scores = running_bank.create_contribution, {}
 
     def add_reconciliation(name, evidence, **fields):
@@ -28,7 +31,7 @@ def bank(tmp_path, monkeypatch, request):
         return create_contribution(name, evidence=evidence, **fields)
 
     monkeypatch.setattr(running_bank, "create_contribution", add_reconciliation)
-    bank = RunningBank(tmp_path, history_days=2, rows_per_slot=60)
+    bank = RunningBank(directory, history_days=2, rows_per_slot=60)
     for step in range(1, FAULTY_STEPS.stop + 8):
         rate, end = DROP_RATE * (step in FAULTY_STEPS), HISTORY_END + 300 * step
         interval = Interval(
@@ -39,12 +42,12 @@ def bank(tmp_path, monkeypatch, request):
             scores={"missing_rows": Score(9.0 * bool(rate), 0.01, rate)},
         )
         scores["reconciliation"] = Evidence(intervals=(interval,))
-        bank.run_steps(1, lambda rows, rate=rate: sample_share(rows, 1 - rate))
-        if is_replaced and step == FAULTY_STEPS[-1]:
-            replace_parts(bank, FAULTY_STEPS)
+        bank.run_steps(1, lambda rows, rate=rate: sample_share(rows, 1 - rate), deliver)
+        if change_parts and step == FAULTY_STEPS[-1]:
+            change_parts(bank)
     (incident,) = bank.entry.incidents
     assert not incident.is_open and [*incident.evidence] == ["missing_rows"]
-    assert is_replaced or bank.entry.trust < 0.95
+    assert change_parts or deliver or bank.entry.trust < 0.95
     return bank
 
 
@@ -75,11 +78,88 @@ def test_moved_and_copied_parts_are_no_correction(bank):
     assert bank.run_steps(12)[-1].feed.corrections == ()
 
 
+def replace_all_parts(bank):
+    replace_parts(bank, FAULTY_STEPS)
+
+
+def replace_parts_around_restart(bank):
+    replace_parts(bank, FAULTY_STEPS[::2])
+    bank.restart()
+    replace_all_parts(bank)
+
+
+def append_missing_rows(bank):
+    rows = pl.concat(map(bank.get_rows, FAULTY_STEPS))
+    bank.append_part("refill", rows.join(sample_share(rows, 1 - DROP_RATE), rows.columns, "anti"))
+
+
+def replace_and_revert_parts(bank):
+    replace_all_parts(bank)
+    for step in FAULTY_STEPS:
+        bank.write_part(f"part-{step}", sample_share(bank.get_rows(step), 1 - DROP_RATE))
+    bank.poll()
+
+
+def move_part(bank):
+    (bank.parts / "part-10.parquet").rename(bank.parts / "moved.parquet")
+    bank.poll()
+
+
+@pytest.mark.parametrize("bank", [replace_and_revert_parts, move_part], indirect=True)
+def test_change_without_added_rows_before_the_incident_closes_is_no_correction(bank):
+    assert bank.run_steps(2)[-1].feed.corrections == ()
+
+
+@pytest.mark.parametrize("bank", [replace_all_parts, replace_parts_around_restart], indirect=True)
+def test_parts_that_are_replaced_before_the_incident_closes_restore_trust(bank):
+    assert bank.run_steps(2)[-1].trust > 0.98
+
+
 @pytest.mark.xfail(
-    reason="Refill before the incident closes: the period's rows are counted only then",
+    reason="Rows that are appended to an open drop equal those of a source that is always late",
     raises=AssertionError,
     strict=True,
 )
-@pytest.mark.parametrize("bank", [True], indirect=True)
-def test_parts_that_are_replaced_before_the_incident_closes_restore_trust(bank):
+def test_rows_that_are_appended_before_the_incident_closes_restore_trust(tmp_path, monkeypatch):
+    bank = run_drop(tmp_path, monkeypatch, append_missing_rows)
     assert bank.run_steps(2)[-1].trust > 0.98
+
+
+@pytest.mark.parametrize("is_rewritten", [False, True])
+def test_second_file_of_each_hourly_export_is_no_correction(tmp_path, monkeypatch, is_rewritten):
+    pending, files = [], {}
+
+    def deliver_export(bank, rows):
+        pending.append(rows)
+        if (bank.step - FAULTY_STEPS[-1]) % 12:
+            return
+        rows = pl.concat(pending)
+        pending.clear()
+        is_second = pl.col("amount").hash(2) % 100 < 15
+        for kind, selected in (
+            ("first", rows.filter(~is_second)),
+            ("second", rows.filter(is_second)),
+        ):
+            name = kind if is_rewritten else f"{kind}-{bank.step}"
+            files[name] = pl.concat([files.get(name, rows.clear()), selected])
+            bank.append_part(name, files[name])
+
+    bank = run_drop(tmp_path, monkeypatch, deliver=deliver_export)
+    bank.run_steps(4, deliver=deliver_export)
+    (bank.parts / f"day-{HISTORY_END // DAY}.parquet").rename(bank.parts / "moved.parquet")
+    bank.poll()
+    assert bank.report.feed.corrections == ()
+
+
+def test_parts_that_always_arrive_40_minutes_late_are_no_correction(tmp_path, monkeypatch):
+    late_rows = {}
+
+    def deliver_parts(bank, rows):
+        is_late = pl.col("amount").hash(2) % 100 < 8
+        late_rows[bank.step + 8] = rows.filter(is_late)
+        bank.append_part(f"part-{bank.step}", rows.filter(~is_late))
+        if bank.step in late_rows:
+            bank.append_part(f"late-{bank.step}", late_rows[bank.step])
+
+    bank = run_drop(tmp_path, monkeypatch, deliver=deliver_parts)
+    assert bank.run_steps(8, deliver=deliver_parts)[-1].feed.corrections == ()

@@ -40,6 +40,9 @@ _RUN_SLOT_COUNT = 4
 _HEALTHY_DEVIATION = 0.3
 """Healthy slots have a mean deviation below this."""
 _MIN_FAULTY_DEVIATION = 1.5
+"""Beside a stronger statistic, a lower mean deviation may be a side effect or noise."""
+_MIN_WEAK_DEVIATION = 0.8
+"""The lowest mean deviation that is measured again, if it is the largest of its incident."""
 MAX_REMAINING_SHARE = 0.6
 """Unchanged rows can measure lower than at their arrival, so a larger share is no correction."""
 
@@ -121,10 +124,17 @@ def _is_outage(incident: Incident) -> bool:
     return incident.kind == "drop" and "missing_backlog" in incident.evidence
 
 
+def _get_min_deviation(incident: Incident) -> float:
+    """Return the mean deviation from which a statistic of `incident` is measured again."""
+    max_deviation = max(incident.evidence.values(), default=0.0)
+    return min(max(max_deviation, _MIN_WEAK_DEVIATION), _MIN_FAULTY_DEVIATION)
+
+
 def _is_measurable(incident: Incident) -> bool:
     """Return whether stored rows can show the fault that names `incident`."""
     names = _MEASURED_NAMES.get(incident.kind, ())
-    is_clear = any(incident.evidence.get(name, 0) >= _MIN_FAULTY_DEVIATION for name in names)
+    min_deviation = _get_min_deviation(incident)
+    is_clear = any(incident.evidence.get(name, 0) >= min_deviation for name in names)
     return is_clear or incident.kind == "time_shift" or _is_outage(incident)
 
 
@@ -155,7 +165,7 @@ def _estimate_remaining_share(
     shares = []
     for name in names if len(deviations) else ():
         earlier = min(incident.evidence.get(name, 0.0), _MAX_DEVIATION)
-        if earlier >= _MIN_FAULTY_DEVIATION:
+        if earlier >= _get_min_deviation(incident):
             values = deviations[:, STATISTIC_INDICES[name]].clip(-_MAX_DEVIATION, _MAX_DEVIATION)
             size = min(_RUN_SLOT_COUNT, len(values)) if is_date_only else len(values)
             sums = np.convolve(np.nan_to_num(values, nan=earlier), np.ones(size), "valid")

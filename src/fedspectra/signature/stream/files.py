@@ -18,7 +18,7 @@ from fedspectra.protocol.base import compute_digest
 from fedspectra.protocol.errors import StorageError
 from fedspectra.protocol.incident import Incident
 from fedspectra.signature.stream.arrivals import Arrivals
-from fedspectra.signature.stream.refills import DropPeriod
+from fedspectra.signature.stream.refills import DropPeriod, EarlyRefill
 from fedspectra.signature.stream.reloads import Reload
 from fedspectra.signature.stream.report import StreamReport
 from fedspectra.signature.stream.slots import Clock
@@ -42,6 +42,7 @@ class StreamLog(msgspec.Struct, frozen=True, kw_only=True):
     has_changed_rows: bool = False
     """Earlier rows may have changed since the feed's corrections were measured."""
     drop_periods: tuple[DropPeriod, ...] = ()
+    early_refill: EarlyRefill | None = None
     reload: Reload | None = None
     report: StreamReport = StreamReport()
     state: MonitorState | None = None

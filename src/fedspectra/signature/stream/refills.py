@@ -29,6 +29,43 @@ class DropPeriod(NamedTuple):
     row_count: int
 
 
+class EarlyRefill(NamedTuple):
+    """The rows in a sample of `stride` that an open drop has gained from replaced parts."""
+
+    started_at: int
+    stride: int
+    row_count: int
+
+
+def update_early_refill(
+    refill: EarlyRefill | None,
+    drop: Incident,
+    previous: Graph,
+    snapshot: Graph,
+    stride: int,
+    end: float,
+) -> EarlyRefill | None:
+    """Return `refill` with the rows from the onset of the open `drop` to `end` that replaced parts
+    have gained or lost from `previous` to `snapshot`. Rows after `end` may still arrive in time.
+
+    Appended parts do not count: they can be those of a source that is always late.
+    """
+    is_read_again = not snapshot.new_row_start and previous.snapshot_id != snapshot.snapshot_id
+    if (start := drop.started_at) is None or not is_read_again:
+        return refill
+    if refill is None or refill.started_at != start:
+        refill = EarlyRefill(start, stride, 0)
+    added_count, live_count = (
+        _count_distinct_rows(snapshot, first, last, refill.stride)
+        - _count_distinct_rows(previous, first, last, refill.stride)
+        for first, last in ((start, end), (end, np.inf))
+    )
+    # A delivery of mostly live rows has only the feed's usual late ones.
+    if 0 <= added_count <= live_count:
+        return refill
+    return refill._replace(row_count=refill.row_count + added_count)
+
+
 def list_refillable_drops(incidents: Sequence[Incident], window_start: float) -> list[Incident]:
     """Return the closed drops since `window_start` that only reconciliation has shown, or only
     silent slices with too few earlier rows for their usual shares."""
@@ -49,13 +86,23 @@ def list_refillable_drops(incidents: Sequence[Incident], window_start: float) ->
 
 
 def update_drop_periods(
-    periods: Sequence[DropPeriod], drops: Sequence[Incident], graph: Graph, stride: int
+    periods: Sequence[DropPeriod],
+    drops: Sequence[Incident],
+    graph: Graph,
+    stride: int,
+    refill: EarlyRefill | None,
 ) -> tuple[DropPeriod, ...]:
-    """Return a period for each of `drops`. One that `periods` lack is counted in `graph`."""
+    """Return a period for each of `drops`. One that `periods` lack is counted in `graph`,
+    without the rows of its `refill`."""
+
+    def count_period(start: int, end: int) -> DropPeriod:
+        early = refill if refill and refill.started_at == start else EarlyRefill(start, stride, 0)
+        row_count = _count_distinct_rows(graph, start, end, early.stride) - max(early.row_count, 0)
+        return DropPeriod(start, end, early.stride, max(row_count, 0))
+
     known = {(each.started_at, each.ended_at): each for each in periods}
     return tuple(
-        known.get((start, end))
-        or DropPeriod(start, end, stride, _count_distinct_rows(graph, start, end, stride))
+        known.get((start, end)) or count_period(start, end)
         for start, end in ((each.started_at or 0, each.ended_at or 0) for each in drops)
     )
 
@@ -83,7 +130,7 @@ def _has_reconciled_drop(incident: Incident) -> bool:
     )
 
 
-def _count_distinct_rows(graph: Graph, start: int, end: int, stride: int) -> int:
+def _count_distinct_rows(graph: Graph, start: float, end: float, stride: int) -> int:
     """Return the sampled rows with a timestamp in `[start, end)`. Copies count once."""
     sample = draw_sample(graph, 0, graph.row_count, stride)
     if (times := sample.transfers.timestamp) is None:

@@ -36,6 +36,7 @@ from fedspectra.signature.stream.refills import (
     list_refillable_drops,
     measure_refills,
     update_drop_periods,
+    update_early_refill,
 )
 from fedspectra.signature.stream.reloads import Reload, find_reload, resume_reload, update_reload
 from fedspectra.signature.stream.report import StreamReport
@@ -127,6 +128,7 @@ class StreamStore:
         assert log is not None
         if self._graph and self._graph.snapshot < snapshot.snapshot - 1:
             log = replace(log, has_changed_rows=True)  # A scan has skipped the snapshots between.
+        refill_end = _compute_refill_end(monitor)
         intervals, is_export, reload = self._add_new_rows(monitor, snapshot, incidents)
         plan, time = monitor.state.plan, monitor.state.clock.time
         if reload := reload.extend_earlier(log.reload) if reload else log.reload:
@@ -134,8 +136,13 @@ class StreamStore:
         intervals = reload.add_scores(intervals, plan.is_date_only) if reload else intervals
         drops = list_refillable_drops(incidents, window_start)
         previous = self._get_comparable_graph(snapshot) or snapshot
-        periods = update_drop_periods(log.drop_periods, drops, previous, plan.stride)
-        log = replace(log, drop_periods=periods)
+        refill, incident = log.early_refill, get_open_incident(incidents)
+        periods = update_drop_periods(log.drop_periods, drops, previous, plan.stride, refill)
+        if incident and incident.kind == "drop":
+            refill = update_early_refill(
+                refill, incident, previous, snapshot, plan.stride, refill_end
+            )
+        log = replace(log, drop_periods=periods, early_refill=refill)
         log, corrections = _update_corrections(log, snapshot, incidents, window_start)
         # The incident's period does not tell when its copies leave the window.
         has_changed_rows = log.has_changed_rows or bool(log.reload and log.reload.is_alarmed)
@@ -200,9 +207,7 @@ class StreamStore:
         whether it is a full export, after which no further rows are due, and any new reload."""
         previous, stride = self._graph, monitor.state.plan.stride
         assert previous is not None
-        old_end = monitor.state.clock.time - (
-            LATE_SECONDS if monitor.state.arrivals else DAY_SECONDS
-        )
+        old_end = _compute_late_end(monitor)
         is_same = previous.snapshot_id == snapshot.snapshot_id
         if shared_count := previous.row_count if is_same else snapshot.count_shared_rows(previous):
             expired_count = previous.row_count - shared_count
@@ -314,6 +319,17 @@ class StreamStore:
         except StorageError as error:
             logger.warning("Learning the baseline again from the graph: %s", error)
             return StreamLog()
+
+
+def _compute_late_end(monitor: StreamMonitor) -> float:
+    """Return the time before which a row of the next delivery is too late for its slot."""
+    return monitor.state.clock.time - (LATE_SECONDS if monitor.state.arrivals else DAY_SECONDS)
+
+
+def _compute_refill_end(monitor: StreamMonitor) -> float:
+    """Return `_compute_late_end`, or the start of the last export, which may have further files."""
+    arrivals = monitor.state.arrivals
+    return min(_compute_late_end(monitor), arrivals.last_start if arrivals else np.inf)
 
 
 def _predict_incidents(log: StreamLog) -> Sequence[Incident]:
