@@ -12,3 +12,5 @@ Found in process by a model fixing the clocks. Tests: `tests/detection/test_expo
 
 **Open: the first two appends.** The first append sets the offset. A jump in the second has the reports of a bank that appends the end of its history, and begins
 its live feed some hours later. Banks' time zones differ, so the timestamps themselves do not tell. A strict xfail.
+
+**Open: the last 90 minutes before the closing time.** Such a jump skips too few business hours to differ from an early closing. A strict xfail.

@@ -13,3 +13,6 @@ Suspected by a model testing the detector; reproduced in process only. A regress
 **Later: a window that is sorted by time.** Its executed scheduled payments show only as hours with far more new pairs than the median hour.
 Future-dated rows at those hours of the day are now tested for new pairs only when due. That also delays future-dated phantoms at the hour of a
 payroll. Scheduled payments that are spread over the day, or that no window has had, are still flagged. The sorted case of three days now passes.
+
+**Open: the first scheduled payments.** Future-dated rows to new payees that no window had are the rows of future-dated phantoms, so no rule on
+them can flag only one. `test_first_scheduled_payments_to_new_payees_are_no_incident`, a strict xfail, delivers those of `test_faulty_future_rows_are_one_incident`.

@@ -61,7 +61,7 @@ lookback does not help: its missing share explains as many new pairs as the faul
 | A first-snapshot defect at over a tenth of the banks | No history, and the others are the only reference |
 | Faults only at a hub | One account's business can change in the same way |
 
-`tests/detection/test_known_limits.py` shows K14, one case of K15 and two of K16.
+`tests/detection/test_known_limits.py` shows K14, two cases of K15 and three of K16. Shifted dates are in `tests/signature/stream/test_clock_limits.py`.
 
 ## Later: the delay, and K8 again
 

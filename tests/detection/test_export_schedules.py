@@ -135,3 +135,30 @@ def test_shift_forward_in_the_second_append_is_flagged():
 def test_shift_that_begins_in_a_common_night_is_flagged_until_it_ends(shift_hours):
     fault = create_fault(shift_hours * HOUR, MIDNIGHT + DAY, 14 * HOUR)
     assert list_incidents(0, [300], fault, has_nights=True) == [("time_shift", False)]
+
+
+@expect_failure("Among long exports, a shift forward by one period equals a lost export")
+def test_shift_forward_by_one_export_period_is_flagged_until_it_ends():
+    for seed in SEEDS:
+        assert list_incidents(seed, [HOUR], create_fault(HOUR)) == [("time_shift", False)], seed
+
+
+@expect_failure("A lag hides the shift, so that its correction is a jump back")
+@pytest.mark.parametrize("seed", [35, 41, 76, 97])
+def test_correction_of_a_shift_that_a_lag_hid_leaves_no_open_incident(seed):
+    fault = create_fault(2 * HOUR, duration=DAY)
+    assert ("time_shift", True) not in list_incidents(seed, [HOUR], fault, has_nights=True)
+
+
+@expect_failure("The time waits for the median feed, whose gap then explains a lead")
+@pytest.mark.parametrize("seed", [62, 78])
+def test_lost_hourly_export_leaves_no_open_time_shift(seed):
+    fault = create_fault(None, duration=HOUR)
+    assert ("time_shift", True) not in list_incidents(seed, [HOUR], fault)
+
+
+@expect_failure("The time stands once most banks have closed, so a clock that is behind catches up")
+@pytest.mark.parametrize("seed", [13, 28])
+def test_lasting_shift_back_stays_flagged_through_the_evening(seed):
+    fault = create_fault(-2 * HOUR, ONSET + DAY, 2 * DAY)
+    assert list_incidents(seed, [HOUR], fault, has_nights=True) == [("time_shift", True)]

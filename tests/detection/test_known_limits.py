@@ -10,7 +10,7 @@ from benchmarks.stream_detection.replay import decide_consortium, report_feed
 from fedspectra.protocol.policy import WeightingPolicy
 from tests.detection.test_streams import STEP, replay_rows, report_healthy_bank
 from tests.signature.stream.feeds import create_feed
-from tests.signature.stream.running_bank import RunningBank, sample_share
+from tests.signature.stream.running_bank import FAULTS, RunningBank, sample_share
 
 
 def expect_failure(reason):
@@ -66,3 +66,23 @@ def test_drop_that_becomes_weak_stays_an_incident(tmp_path):
     bank.run_steps(12)
     bank.run_steps(16, "random_drop")
     assert bank.run_steps(24, lambda rows: sample_share(rows, 0.93))[-1].flagged
+
+
+@expect_failure("K15: until it resumes, a paused export equals a dead feed")
+def test_export_that_pauses_for_3_hours_is_no_incident():
+    rows = create_feed().transfers
+    delivery_step = pl.when(STEP.is_between(10, 46)).then(46).otherwise(STEP)
+    assert not replay_rows(rows.with_columns(step=delivery_step)).incidents
+
+
+@expect_failure("K16: a payday has new pairs and reversed roles too")
+@pytest.mark.parametrize("fault", ["wrong_mapping", "swapped"])
+def test_wrong_accounts_during_a_surge_are_an_incident(fault):
+    surge = create_feed(3, rows_per_slot=400).transfers.filter(STEP.is_between(10, 30))
+    assert replay_rows(pl.concat([create_feed().transfers, FAULTS[fault](surge)])).incidents
+
+
+@expect_failure("K16: before the first append, the files equal those of a bank with full windows")
+def test_dead_feed_before_the_first_append_is_an_incident(tmp_path):
+    bank = RunningBank(tmp_path, history_days=2, rows_per_slot=60)
+    assert bank.run_steps(48, lambda rows: rows.clear())[-1].flagged

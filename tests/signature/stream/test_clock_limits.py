@@ -3,7 +3,8 @@
 import polars as pl
 import pytest
 
-from tests.signature.stream.running_bank import TIME, RunningBank
+from tests.signature.stream.feeds import HISTORY_END
+from tests.signature.stream.running_bank import DAY, TIME, RunningBank
 
 
 @pytest.mark.parametrize("seed", range(4))
@@ -128,3 +129,24 @@ def test_second_file_before_a_lasting_delay_of_one_period_is_no_incident(tmp_pat
         bank.append_part(f"part-{bank.step}", part)
         bank.run_round()
     assert "time_shift" not in dict(bank.describe_incidents())
+
+
+@mark_open_bug("A shift of one hour at night equals a change of daylight saving time")
+def test_shift_of_one_hour_at_night_is_a_time_shift(tmp_path):
+    offset = DAY - HISTORY_END % DAY
+
+    def create_shift(seconds):
+        return lambda rows: rows.with_columns(TIME + offset + seconds)
+
+    bank = RunningBank(tmp_path, history_days=2, rows_per_slot=60, prepare_history=create_shift(0))
+    bank.run_steps(12, create_shift(0))
+    bank.run_steps(20, create_shift(3600))
+    assert "time_shift" in dict(bank.describe_incidents())
+
+
+@mark_open_bug("K16: shifted dates equal those of a bank that books a day later")
+def test_shifted_dates_are_a_time_shift(tmp_path):
+    bank = RunningBank(tmp_path, has_dates=True, history_days=2, rows_per_slot=60)
+    bank.run_steps(12)
+    bank.run_steps(24, lambda rows: rows.with_columns(TIME + DAY))
+    assert "time_shift" in dict(bank.describe_incidents())

@@ -9,6 +9,7 @@ from fedspectra.signature.stream.corrections import _estimate_remaining_share
 from fedspectra.signature.stream.summaries import STATISTIC_INDICES
 from tests.signature.stream.feeds import HISTORY_END
 from tests.signature.stream.running_bank import DAY, FAULTS, RunningBank, sample_share
+from tests.signature.stream.test_clock_limits import mark_open_bug
 from tests.signature.stream.test_corrections import FAULTY_STEPS, replace_parts, run_fault
 
 
@@ -91,3 +92,43 @@ def test_long_parts_that_are_single_slots_count_for_their_time(tmp_path):
         bank.append_part(f"part-{step}", FAULTS["swapped"](rows) if 6 < step <= 78 else rows)
         bank.run_round()
     assert bank.describe_incidents() == [("swapped", False)] and 0.3 < bank.entry.trust < 0.65
+
+
+def run_peak_hours(directory, transform):
+    """Return a bank with 10-minute parts, whose 6 busiest hours have 85% of its rows.
+
+    `transform` changes two hours of the second day's peak.
+    """
+
+    def concentrate_rows(rows):
+        distance = ((pl.col("timestamp") % DAY) / 3600 - 13).abs()
+        return sample_share(rows, (2.0 ** (2 * (2.5 - distance))).clip(0.06, 1))
+
+    bank = RunningBank(directory, has_dates=True, prepare_history=concentrate_rows, step_count=354)
+    for bank.step in range(2, 355, 2):
+        rows = concentrate_rows(pl.concat(bank.get_rows(bank.step - age) for age in (1, 0)))
+        bank.append_part(f"part-{bank.step}", transform(rows) if bank.step > 330 else rows)
+        bank.run_round()
+    return bank
+
+
+@mark_open_bug("With dates only, a part of the busiest hours equals a surge of large amounts")
+def test_scaled_amounts_in_short_parts_of_the_busiest_hours_are_flagged(tmp_path):
+    bank = run_peak_hours(tmp_path, FAULTS["amount_scale"])
+    assert bank.describe_incidents() == [("amount_scale", True)]
+
+
+def test_added_large_amounts_in_the_busiest_hours_are_no_incident(tmp_path):
+    bank = run_peak_hours(tmp_path, lambda rows: pl.concat([rows, FAULTS["amount_scale"](rows)]))
+    assert bank.describe_incidents() == []
+
+
+def test_separate_parts_of_large_amounts_are_no_incident(tmp_path):
+    bank = RunningBank(tmp_path, has_dates=True)
+    bank.run_steps(12)
+    for step in range(30, 70, 10):
+        rows = pl.concat(map(bank.get_rows, range(step, step + 10)))
+        bank.append_part(f"batch-{step}", FAULTS["amount_scale"](rows))
+        bank.run_round()
+    bank.run_steps(4)
+    assert bank.describe_incidents() == []

@@ -5,6 +5,7 @@ import pytest
 
 from tests.signature.stream.feeds import HISTORY_END
 from tests.signature.stream.running_bank import DAY, DST, TIME, RunningBank, sample_share
+from tests.signature.stream.test_clock_limits import mark_open_bug
 
 
 def create_phantoms(rows):
@@ -73,4 +74,12 @@ def test_scheduled_payments_that_are_not_pending_at_the_fit_are_no_incident(
 
     bank = RunningBank(tmp_path, prepare_history=add_scheduled_rows, history_days=4)
     bank.run_steps(30, add_scheduled_rows)
+    assert bank.describe_incidents() == []
+
+
+@mark_open_bug("Scheduled payments to new payees that no window had equal future-dated phantoms")
+def test_first_scheduled_payments_to_new_payees_are_no_incident(tmp_path):
+    bank = RunningBank(tmp_path)
+    bank.run_steps(6)
+    bank.run_steps(24, lambda rows: pl.concat([rows, create_phantoms(rows)]))
     assert bank.describe_incidents() == []

@@ -4,6 +4,7 @@ import polars as pl
 import pytest
 
 from tests.signature.stream.running_bank import DAY, TIME, RunningBank
+from tests.signature.stream.test_clock_limits import mark_open_bug
 
 HOUR = 3600
 CLOSING_STEP, OPENING_STEP = 60, 252
@@ -36,3 +37,11 @@ def test_night_is_no_unusual_jump_even_after_an_early_closing(tmp_path, early_st
     bank.append_part("morning", bank.get_rows(OPENING_STEP + 1))
     bank.append_part("next", bank.get_rows(OPENING_STEP + 2))
     assert bank.report.feed.clock_jump >= 16 * HOUR and not bank.report.feed.is_unusual_jump
+
+
+@mark_open_bug("A jump that skips under 90 minutes of business hours equals an early closing")
+def test_shift_forward_in_the_last_hour_before_the_closing_time_is_flagged(tmp_path):
+    bank = create_bank(tmp_path)
+    bank.run_steps(CLOSING_STEP - 12)
+    bank.run_steps(12, lambda rows: rows.with_columns(TIME + 5 * HOUR))
+    assert bank.describe_incidents()[-1:] == [("time_shift", True)]
