@@ -61,3 +61,16 @@ joins and writes the batches, has not run at this size.
 - **Live scores in 16 GiB.** The transfers of a thousandth of the accounts lie on more pages of a column than the cache's share of the store.
   Storing them by account would end that, but is a new store format, in which appends and expiry no longer touch only the ends. It was not tried.
 - **The sweep.** An overdue sweep publishes one file between the scores of two parts, so continuous parts make it late.
+
+**Failed attempt on the sweep:** publishing files until it is no longer overdue. The real publisher ran on a simulated clock, with a small bank
+scaled to 40M accounts, continuous parts of 8.1 s each, and no neighbors:
+
+| Accounts per second | Schedule | Pass | Longest time between two parts' scores |
+|---|---|---|---|
+| 14,500, as measured | One file | 88 min | 45 s |
+| | Until not overdue | 47 min | **46 min** |
+| 30,000 | One file | 64 min | 26 s |
+| | Until not overdue | 42 min | 33 s |
+
+A pass of 40 minutes needs 16,700 accounts a second. Below that no schedule meets it, and this one stops the scores of new parts, which is
+worse. A catch-up of bounded length would shorten the pass on faster cores and delay each part; it was not tried.

@@ -1,5 +1,6 @@
 """Stored examples stay reachable after a bank changes `id_matching`."""
 
+import shutil
 from dataclasses import replace
 from unittest.mock import Mock
 
@@ -272,3 +273,22 @@ def test_loose_examples_of_release_0_2_are_corrected_by_a_part_that_is_ambiguous
     bank.ingest_files()
 
     assert np.count_nonzero(bank.load_examples().log.entries["label"]) == FRAUD_COUNT - 6
+
+
+@pytest.mark.xfail(
+    reason="exact_matching_orphans_examples: only the graph store of 0.2 recorded id_matching",
+    raises=AssertionError,
+    strict=True,
+)
+def test_loose_examples_of_release_0_2_are_corrected_without_its_graph_store(tmp_path, monkeypatch):
+    bank = Bank(tmp_path, is_qualified=False)
+    exact_config = bank.config_path.read_text()
+    store_loose_state_of_release_0_2(bank, monkeypatch)
+    shutil.rmtree(tmp_path / "state/graphs")
+    bank.config_path.write_text(exact_config)
+    bank.write_labels("1", range(6), 0)
+    bank.ingest_files()
+
+    entries = bank.load_examples().log.entries
+    corrected_keys = bank.compute_keys(range(6), is_loose=True)
+    assert not entries["label"][np.isin(entries["key"], corrected_keys)].any()

@@ -61,3 +61,16 @@ def test_newest_export_wins_over_an_edited_older_one(bank):
         files.write_part(name, [*rows, *others])
         labels = files.ingest_labels()
     assert labels[2] == 0
+
+
+@pytest.mark.xfail(
+    reason="copied_export_counts_as_newest: it equals a new export that reverts a label",
+    raises=AssertionError,
+    strict=True,
+)
+def test_newest_export_wins_over_a_copy_of_an_older_one_under_an_unrelated_name(bank):
+    files, others = LabelFiles(bank), [(key, 0) for key in range(10, 30)]
+    for name, label in (("1.csv", 1), ("2.csv", 0), ("backup.csv", 1)):
+        files.write_part(name, [(2, label), *others])
+        labels = files.ingest_labels()
+    assert labels[2] == 0
