@@ -4,6 +4,7 @@ import asyncio
 import random
 import re
 from functools import partial
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
@@ -97,6 +98,43 @@ async def test_intact_history_is_valid_between_any_revisions(
         for _ in range(10):
             revisions = sorted(generator.sample(range(first, last + 1), 2))
             assert await is_history_valid(cluster, *revisions)
+
+
+async def test_rewritten_keys_are_read_concurrently(tmp_path, monkeypatch):
+    async with MemberCluster(tmp_path, 1) as cluster:
+        gateway, puts = cluster.members[0].gateway, [Put(f"key-{n}", b"") for n in range(20)]
+        results = [await cluster.retry_request(partial(gateway.transact, [], puts)) for _ in "ab"]
+        read_range, pending_keys, pending_counts = gateway.read_range, set(), []
+
+        async def count_pending_reads(key, **options):
+            pending_keys.add(key)
+            pending_counts.append(len(pending_keys))
+            result = await read_range(key, **options)
+            pending_keys.discard(key)
+            return result
+
+        monkeypatch.setattr(gateway, "read_range", count_pending_reads)
+        assert await is_history_valid(cluster, *(each.revision for each in results))
+    assert max(pending_counts) >= len(puts)
+
+
+async def test_revisions_during_a_check_count_toward_the_next(monkeypatch):
+    verifier, revisions = verification.MemberVerifier(Mock(), None, None, None, None), [1]
+    get_revision = Mock(side_effect=lambda: revisions[-1])
+
+    async def write_during_check(majority):
+        revisions.append(revisions[-1] + verification.CHECK_REVISION_COUNT)
+
+    monkeypatch.setattr(verifier, "_find_peer_with_leader", AsyncMock())
+    monkeypatch.setattr(verifier, "_is_state_confirmed", write_during_check)
+    task = asyncio.create_task(verifier.monitor_state(get_revision))
+    try:
+        await wait_until(lambda: get_revision.called)
+        revisions.append(1 + verification.CHECK_REVISION_COUNT)
+        await wait_until(lambda: len(revisions) > 4)
+    finally:
+        task.cancel()
+        await asyncio.wait([task])
 
 
 @pytest.mark.parametrize("is_compared", [False, True])

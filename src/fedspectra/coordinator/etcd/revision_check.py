@@ -18,6 +18,7 @@ from fedspectra.coordinator.etcd.operations import Event, KeyValue
 from fedspectra.coordinator.etcd.status import ConfirmedDigest
 
 _REPLAY_TIMEOUT = 20.0
+_CONCURRENT_READS = 128
 
 
 async def check_confirmed_digest(gateway: EtcdGateway, confirmed: ConfirmedDigest) -> bool:
@@ -52,11 +53,18 @@ async def check_history(gateway: EtcdGateway, base_revision: int, last_revision:
 async def _replay_history(gateway: EtcdGateway, base_revision: int, last_revision: int) -> None:
     items = await _read_items(gateway, base_revision)
     last_items = await _read_items(gateway, last_revision)
-    for key, item in last_items.items():
-        if item != items.get(key):
-            is_in_range = base_revision < item.mod_revision <= last_revision
-            if not (is_in_range and await _has_indexed_revision(gateway, item)):
-                raise _create_damage_error(item)
+
+    async def check_item(item: KeyValue) -> None:
+        is_in_range = base_revision < item.mod_revision <= last_revision
+        if not (is_in_range and await _has_indexed_revision(gateway, item)):
+            raise _create_damage_error(item)
+
+    # With one read at a time, a busy cluster would compact `base_revision` before the check ends.
+    written_items = [item for key, item in last_items.items() if item != items.get(key)]
+    for start in range(0, len(written_items), _CONCURRENT_READS):
+        checks = map(check_item, written_items[start : start + _CONCURRENT_READS])
+        if error := next(filter(None, await asyncio.gather(*checks, return_exceptions=True)), None):
+            raise error
     revision = base_revision
     async with (
         asyncio.timeout(_REPLAY_TIMEOUT),

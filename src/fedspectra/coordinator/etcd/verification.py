@@ -119,8 +119,10 @@ class MemberVerifier:
 
     async def monitor_state(self, get_revision: Callable[[], int]) -> None:
         """Repeat the checks until one fails. `get_revision` returns the member's revision, or 0."""
+        checked_revision = 0
         while True:
-            await _wait_for_next_check(get_revision)
+            # Counted from the end of a slow check, the next could follow its digest's compaction.
+            checked_revision = await _wait_for_next_check(get_revision, checked_revision)
             await self._find_peer_with_leader()
             try:
                 await self._is_state_confirmed(self._config.majority)
@@ -305,10 +307,12 @@ class MemberVerifier:
         )
 
 
-async def _wait_for_next_check(get_revision: Callable[[], int]) -> None:
-    deadline, first_revision = time.monotonic() + CHECK_INTERVAL, 0
+async def _wait_for_next_check(get_revision: Callable[[], int], checked_revision: int) -> int:
+    """Return the revision at which a check is due. The last began at `checked_revision`, or 0."""
+    deadline = time.monotonic() + CHECK_INTERVAL
     while time.monotonic() < deadline:
         await asyncio.sleep(2 * _RETRY_DELAY)
-        first_revision = first_revision or get_revision()
-        if get_revision() - first_revision >= CHECK_REVISION_COUNT:
-            return
+        checked_revision = checked_revision or get_revision()
+        if get_revision() - checked_revision >= CHECK_REVISION_COUNT:
+            break
+    return get_revision()
