@@ -1,6 +1,6 @@
 # The restore that `status` advised for a lost file was cancelled
 
-`operator11/advised_restore_is_cancelled`, found by a model testing the operator's tools.
+`advised_restore_is_cancelled`, found by a model testing the operator's tools and by one testing the core.
 
 - **Symptom.** No replica had a file of the latest version. The advised `restore` exited 0, the other replicas resumed without it, and the halt returned.
 - **Cause.** The advice was incomplete. The others' logs have the incomplete version, which is later data unless the operator discards it.
