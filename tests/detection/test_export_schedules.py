@@ -25,6 +25,7 @@ class Feed:
     opening_hours: tuple[int, int]
     state: BankState = field(default_factory=BankState)
     status: FeedStatus | None = None
+    gap_end: int = 0
     exports: deque = field(default_factory=deque)
     """The delivery time, the start and the end of each export that has not been delivered."""
 
@@ -43,10 +44,16 @@ class Feed:
             jump = self.status.clock_jump if self.status else 0
             if self.status and abs(gap := start - self.status.latest_time) > 1500:
                 jump = gap + 300 * (gap == jump)
-            closing_hour = self.opening_hours[1]
+                self.gap_end = start
+            opening_hour, closing_hour = self.opening_hours
+            is_open = opening_hour + 1.5 <= self.gap_end / HOUR % 24 < closing_hour + 2.5
             is_closing = closing_hour < 24 and (end / HOUR - closing_hour + 3) % 24 <= 6
             self.status = FeedStatus(
-                window_start=0, latest_time=end, clock_jump=jump, max_pause=76_800 * is_closing
+                window_start=0,
+                latest_time=end,
+                clock_jump=jump,
+                has_usual_opening=jump >= 4 * HOUR and closing_hour < 24 and not is_open,
+                max_pause=76_800 * is_closing,
             )
         return self.status is not previous
 
@@ -56,13 +63,19 @@ def list_incidents(seed, periods, get_shift=lambda _: 0, has_nights=False, max_d
 
     `get_shift(time)` is the error of its timestamps, or None for an export that is lost.
     """
-    random, feeds, now = Random(seed), [], 0
+    random, feeds = Random(seed), []
     for _ in range(random.choice([3, 4, 5, 9])):
         period = random.choice(periods)
         hours = (random.randint(5, 9), random.randint(17, 22)) if seed % 3 else (8, 18)
         feeds.append(
             Feed(period, random.randrange(0, period, 300), hours if has_nights else (0, 24))
         )
+    return run_feeds(feeds, random, get_shift, max_delay)
+
+
+def run_feeds(feeds, random, get_shift=lambda _: 0, max_delay=0):
+    """Return `list_incidents` for the given `feeds`."""
+    now = 0
     for version, time in enumerate(range(START, MIDNIGHT + 88 * HOUR, 300)):
         banks = []
         for feed in feeds:
@@ -80,8 +93,12 @@ def list_incidents(seed, periods, get_shift=lambda _: 0, has_nights=False, max_d
         now = advance_time(now, [bank.clock for bank in banks])
         for bank in banks:
             bank.clock = align_clock(bank.clock, now)
-    assert not any(feed.state.incidents for feed in feeds[1:]), seed
+    assert not any(feed.state.incidents for feed in feeds[1:])
     return [(each.kind, each.is_open) for each in feeds[0].state.incidents]
+
+
+def create_feeds(*opening_hours):
+    return [Feed(300, 0, hours) for hours in opening_hours]
 
 
 def create_fault(shift, onset=ONSET, duration=5 * HOUR):
@@ -93,6 +110,20 @@ def create_fault(shift, onset=ONSET, duration=5 * HOUR):
 def test_healthy_feeds_have_no_incident(periods, has_nights):
     for seed in SEEDS:
         assert list_incidents(seed, periods, has_nights=has_nights) == [], seed
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_nights_beside_banks_that_never_close_are_no_incident(seed):
+    random = Random(seed)
+    hours = [(random.randint(5, 9), random.randint(17, 22)) for _ in range(3)]
+    hours = hours if seed else [(9, 17), (6, 22), (7, 21)]
+    assert run_feeds(create_feeds(*hours, (0, 24), (0, 24)), random) == []
+
+
+def test_shift_in_the_night_of_one_bank_is_flagged():
+    feeds = create_feeds((8, 18), (0, 24), (0, 24))
+    fault = create_fault(2 * HOUR, MIDNIGHT + DAY, 14 * HOUR)
+    assert run_feeds(feeds, Random(0), fault) == [("time_shift", False)]
 
 
 @pytest.mark.parametrize("periods", PERIODS, ids=str)
@@ -162,3 +193,9 @@ def test_lost_hourly_export_leaves_no_open_time_shift(seed):
 def test_lasting_shift_back_stays_flagged_through_the_evening(seed):
     fault = create_fault(-2 * HOUR, ONSET + DAY, 2 * DAY)
     assert list_incidents(seed, [HOUR], fault, has_nights=True) == [("time_shift", True)]
+
+
+@expect_failure("The feed's offset absorbs each common night, and follows its lag too slowly")
+def test_shift_by_day_at_the_only_bank_that_never_closes_is_flagged():
+    feeds = create_feeds((0, 24), (8, 18), (8, 18))
+    assert run_feeds(feeds, Random(0), create_fault(2 * HOUR)) == [("time_shift", False)]

@@ -3,6 +3,8 @@
 from random import Random
 
 import msgspec
+import pytest
+from msgspec.structs import replace
 
 from fedspectra.detection.clocks import align_clock, observe_feed
 from fedspectra.protocol.evidence import FeedStatus, Interval
@@ -41,3 +43,18 @@ def test_shift_and_offset_agree_for_random_jumps_and_periods():
             assert (clock.is_shifted, clock.offset) == (model.is_shifted, model.offset), seed
             seen.add((clock.has_partial_shift, bool(clock.interrupted_shift)))
     assert {(True, False), (False, True)} <= seen
+
+
+@pytest.mark.parametrize("has_usual_opening", [False, True])
+def test_night_that_the_time_has_mostly_passed_is_routine_with_a_usual_opening(has_usual_opening):
+    clock, model = None, Clock(reported_at=0, delivered_at=0)
+    times = {"start_time": None, "end_time": None}
+    evening = FeedStatus(window_start=0, latest_time=0, max_pause=76_800)
+    morning = replace(
+        evening, latest_time=57_600, clock_jump=57_600, has_usual_opening=has_usual_opening
+    )
+    for now in range(0, 36_001, 3600):
+        feed = morning if now == 36_000 else evening
+        clock, _ = observe_feed(clock, feed, False, now, Interval(token="", snapshot=1))
+        model.observe_feed(msgspec.to_builtins(feed), False, now, times)
+    assert clock.has_routine_jump == model.is_routine == has_usual_opening

@@ -74,7 +74,7 @@ class FeedClock(Message, frozen=True, kw_only=True, omit_defaults=True):
     """The time rose by `MIN_NIGHT_SECONDS` between two reports since `latest_time` last changed.
     A change in the last report does not reset it yet."""
     has_routine_jump: bool = False
-    """`jump` is a routine pause during which the time mostly stood. Its shift is no evidence."""
+    """`jump` is a routine pause during which the time may have stood. Its shift is no evidence."""
     has_unconfirmed_lead: bool = False
     """The last delivery was implausibly far ahead. `offset` follows only if the next one is too."""
     shift_counted_at: int | None = None
@@ -113,7 +113,9 @@ def observe_feed(
     )
     clock = replace(clock, has_passed_night=has_passed_night)
     if clock.has_jumped:
-        min_jump = max(MIN_NIGHT_SECONDS, 0 if has_passed_night else 2 * pause)
+        # The time may have stood for any part of a night, so `pause` does not measure it.
+        is_night = has_passed_night or feed.has_usual_opening
+        min_jump = max(MIN_NIGHT_SECONDS, 0 if is_night else 2 * pause)
         is_routine = min_jump <= clock.jump <= previous.max_pause and not feed.is_unusual_jump
         is_faulty = previous.is_shifted and not previous.has_routine_jump
         net_jump = is_faulty * clock.net_jump + (not is_routine) * clock.jump

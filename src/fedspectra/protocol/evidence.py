@@ -86,6 +86,8 @@ class FeedStatus(Message, frozen=True, kw_only=True, omit_defaults=True):
     """Seconds by which the timestamps last jumped between two appends."""
     is_unusual_jump: bool = False
     """Whether the bank's calendar shows that this jump is not one of its routine pauses."""
+    has_usual_opening: bool = False
+    """Whether this jump ends within 90 minutes after the calendar's closed hours."""
     max_pause: Annotated[int, Meta(ge=0, le=MAX_DATA_TIME)] | None = None
     """Seconds without new rows that are routine at this time of day. None while the bank is not
     following its appends, as after a full export."""

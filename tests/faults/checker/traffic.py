@@ -46,6 +46,7 @@ class Feed(Schema):
     latest_time: int | None = None
     clock_jump: int = 0
     is_unusual_jump: bool = False
+    has_usual_opening: bool = False
     max_pause: int | None = None
     has_baseline: bool = True
     corrections: Annotated[tuple[tuple[int, int, float], ...], Meta(max_length=16)] = ()

@@ -3,6 +3,7 @@
 import polars as pl
 import pytest
 
+from tests.signature.stream.feeds import HISTORY_END
 from tests.signature.stream.running_bank import DAY, TIME, RunningBank
 from tests.signature.stream.test_clock_limits import mark_open_bug
 
@@ -45,3 +46,65 @@ def test_shift_forward_in_the_last_hour_before_the_closing_time_is_flagged(tmp_p
     bank.run_steps(CLOSING_STEP - 12)
     bank.run_steps(12, lambda rows: rows.with_columns(TIME + 5 * HOUR))
     assert bank.describe_incidents()[-1:] == [("time_shift", True)]
+
+
+def deliver_night(bank, early_step_count=0, shift=0):
+    """Return the feed after the day's rows and the next morning's first two parts."""
+    steps = range(1, CLOSING_STEP - early_step_count + 1)
+    bank.append_part("day", pl.concat(map(bank.get_rows, steps)))
+    for step in (OPENING_STEP + 1, OPENING_STEP + 2):
+        bank.append_part(f"part-{step}", bank.get_rows(step).with_columns(TIME + shift))
+    return bank.report.feed
+
+
+@pytest.mark.parametrize(("early_step_count", "shift"), [(0, 0), (30, 0), (0, 2 * HOUR)])
+def test_opening_is_usual_unless_the_clock_is_shifted(tmp_path, early_step_count, shift):
+    feed = deliver_night(create_bank(tmp_path), early_step_count, shift)
+    assert feed.clock_jump >= 16 * HOUR and feed.has_usual_opening == (not shift)
+
+
+def create_weekday_bank(directory):
+    """Return a bank whose history has a weekend without rows, and ends on a Wednesday."""
+    assert (HISTORY_END // DAY + 3) % 7 == 2
+
+    def select_weekdays(rows):
+        return select_business_hours(rows).filter((TIME // DAY + 3) % 7 < 5)
+
+    return RunningBank(
+        directory, prepare_history=select_weekdays, rows_per_slot=40, step_count=288, history_days=7
+    )
+
+
+def test_early_closing_is_no_unusual_jump_at_a_bank_with_weekends(tmp_path):
+    feed = deliver_night(create_weekday_bank(tmp_path), early_step_count=30)
+    assert feed.clock_jump >= 16 * HOUR and not feed.is_unusual_jump
+
+
+def test_shift_forward_before_the_closing_time_is_flagged_at_a_bank_with_weekends(tmp_path):
+    bank = create_weekday_bank(tmp_path)
+    bank.run_steps(CLOSING_STEP - 30)
+    bank.run_steps(10, lambda rows: rows.with_columns(TIME + 9 * HOUR))
+    assert bank.describe_incidents()[-1:] == [("time_shift", True)]
+
+
+@mark_open_bug("The weekend's pause is routine at the closing time of every day")
+def test_feed_that_does_not_start_on_a_thursday_is_stale_within_a_day(tmp_path):
+    bank = create_weekday_bank(tmp_path)
+    bank.run_steps(CLOSING_STEP)
+    assert bank.run_steps(OPENING_STEP - CLOSING_STEP + 288, lambda rows: rows.clear())[-1].flagged
+
+
+@mark_open_bug("Within 90 minutes of the closed hours, the usual rows count as a surge")
+def test_scaled_amounts_in_the_last_hour_before_the_closing_time_are_flagged(tmp_path):
+    bank = create_bank(tmp_path)
+    bank.run_steps(CLOSING_STEP - 12)
+    assert bank.run_steps(12, "amount_scale")[-1].flagged
+
+
+@mark_open_bug("The faulty share is one of time, which includes the closed hours")
+def test_night_after_a_fault_does_not_count_as_faulty_rows(tmp_path):
+    bank = create_weekday_bank(tmp_path)
+    bank.run_steps(CLOSING_STEP - 6)
+    assert bank.run_steps(6, "duplicate")[-1].flagged
+    entry = bank.run_steps(OPENING_STEP - CLOSING_STEP + 24, select_business_hours)[-1]
+    assert not entry.flagged and entry.trust > 0.9

@@ -8,6 +8,7 @@ from numpy.lib.stride_tricks import sliding_window_view
 from numpy.typing import NDArray
 
 from fedspectra.arrays import BoolArray, Float64Array
+from fedspectra.detection.clocks import MIN_NIGHT_SECONDS
 from fedspectra.protocol.evidence import SLOT_SECONDS, SLOTS_PER_DAY
 from fedspectra.signature.stream.rows import Rows
 from fedspectra.signature.stream.slots import DAY_SECONDS, MAX_SLOT_COUNT
@@ -17,6 +18,7 @@ _BATCH_RADIUS = 9
 _PAUSE_RADIUS = 36
 _SHIFT_RADIUS = 18
 """Slots by which daylight saving time or a late batch can move a rise in volume."""
+_NIGHT_SLOT_COUNT = MIN_NIGHT_SECONDS // SLOT_SECONDS
 
 
 class Calendar(msgspec.Struct, frozen=True):
@@ -87,7 +89,15 @@ class Calendar(msgspec.Struct, frozen=True):
         edges = start + SLOT_SECONDS * np.arange(slot_count + 1.0)
         busy_count = np.count_nonzero(self.predict_row_counts(edges) >= 1)
         pause = self.pauses[_locate_slots(edges)[1][0]]
+        # `pauses` has the weekend at the closing time of every day.
+        if (night_slot_count := np.count_nonzero(self.row_counts[0] < 1)) >= _NIGHT_SLOT_COUNT:
+            pause = min(pause, night_slot_count)
         return bool(busy_count >= _SHIFT_RADIUS and slot_count - busy_count < 0.75 * pause)
+
+    def is_usual_opening(self, time: float) -> bool:
+        """Return whether under 90 minutes of the `MIN_NIGHT_SECONDS` before `time` have rows."""
+        edges = time + SLOT_SECONDS * np.arange(-_NIGHT_SLOT_COUNT, 1.0)
+        return bool(np.count_nonzero(self.predict_row_counts(edges) >= 1) < _SHIFT_RADIUS)
 
 
 def _locate_slots(edges: Float64Array) -> tuple[NDArray[np.intp], NDArray[np.intp]]:

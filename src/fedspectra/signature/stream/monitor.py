@@ -15,7 +15,6 @@ from fedspectra.protocol.incident import Incident
 from fedspectra.signature.stream.abstention import find_freeze_time
 from fedspectra.signature.stream.arrivals import Arrivals, Batch
 from fedspectra.signature.stream.baseline import MIN_HISTORY_SLOT_COUNT
-from fedspectra.signature.stream.calendar import Calendar
 from fedspectra.signature.stream.completeness import has_conclusive_wrong_rows, has_wrong_rows
 from fedspectra.signature.stream.reader import ReadPlan, RowReader, UnscoredRows
 from fedspectra.signature.stream.report import (
@@ -220,11 +219,16 @@ class StreamMonitor:
         else:
             pause = calendar.predict_pauses(np.full(2, time))[0]
         pause = max(pause, state.schedule.predict_pause(time))
+        is_unusual_jump = has_usual_opening = False
+        if arrivals and calendar and round_time(arrivals.jump) >= MIN_NIGHT_SECONDS:
+            is_unusual_jump = calendar.is_unusual_gap(*arrivals.gap)
+            has_usual_opening = calendar.is_usual_opening(arrivals.gap[1])
         return FeedStatus(
             window_start=HOUR_SECONDS * round(window_start / HOUR_SECONDS),
             latest_time=round_time(arrivals.latest_time) if arrivals else None,
             clock_jump=round_time(arrivals.jump) if arrivals else 0,
-            is_unusual_jump=bool(arrivals and calendar and _has_unusual_jump(arrivals, calendar)),
+            is_unusual_jump=is_unusual_jump,
+            has_usual_opening=has_usual_opening,
             max_pause=SLOT_SECONDS * 2 ** math.ceil(math.log2(pause)) if pause >= 1 else 0,
             has_baseline=len(state.history) >= MIN_HISTORY_SLOT_COUNT,
         )
@@ -328,11 +332,6 @@ class StreamMonitor:
         self.state.held_row_count, start = 0, float(scored.edges[0])
         self.state.schedule.record_delivery(start, start + SLOT_SECONDS * scored.rows.slots.count)
         return scored.create_intervals(graph.snapshot, incidents, weight)
-
-
-def _has_unusual_jump(arrivals: Arrivals, calendar: Calendar) -> bool:
-    """Return whether the last jump is long enough for a night, but is not the bank's night."""
-    return round_time(arrivals.jump) >= MIN_NIGHT_SECONDS and calendar.is_unusual_gap(*arrivals.gap)
 
 
 def _is_short(scored: ScoredBatch) -> bool:

@@ -46,7 +46,7 @@ class Clock:
         self.has_passed_night = absence >= 14_400 or (self.has_passed_night and not has_advanced)
         if jump != self.previous_feed.get("clock_jump", 0):
             is_night = 14_400 <= jump <= self.max_pause and not feed.get("is_unusual_jump")
-            is_night &= self.has_passed_night or jump >= 2 * pause
+            is_night &= self.has_passed_night or feed.get("has_usual_opening") or jump >= 2 * pause
             self.is_routine = is_night and (was_routine or not self.is_shifted)
             self.net_jump *= self.is_shifted and not was_routine
             self.net_jump += 0 if is_night else jump
