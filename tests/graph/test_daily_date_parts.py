@@ -60,3 +60,33 @@ def test_later_parts_correct_the_reading_of_the_first(tmp_path, start, notation,
         expected.append(write_day(transfers, day, notation, order))
         graph = store.ingest(source)
     assert graph.get_column("timestamp").tolist() == expected
+
+
+# A table whose only time is 21826 is refused as ambiguous, so February has no incremental case.
+@pytest.mark.parametrize(
+    ("month", "is_incremental"),
+    [(month, each) for month in range(1, 13) for each in (False, True) if month != 2 or not each],
+)
+def test_twentieth_of_a_month_is_a_date_without_date_order(tmp_path, month, is_incremental):
+    check_daily_parts(tmp_path, datetime(2026, month, 18, tzinfo=UTC), "short", is_incremental)
+
+
+@pytest.mark.parametrize("is_incremental", [False, True])
+@pytest.mark.parametrize("first_serial", [40_514, 40_515, 40_531, 41_720, 41_731, 46_020])
+def test_serial_dates_need_no_date_order(tmp_path, first_serial, is_incremental):
+    start = datetime(1899, 12, 30, tzinfo=UTC) + timedelta(first_serial)
+    check_daily_parts(tmp_path, start, "serial", is_incremental)
+
+
+def check_daily_parts(directory, start, notation, is_incremental):
+    """Assert that four daily parts from `start` give their days without `date_order`."""
+    accounts, transfers = directory / "accounts.parquet", directory / "transfers"
+    pl.DataFrame({"account_id": [1, 2]}).write_parquet(accounts)
+    transfers.mkdir()
+    source = BankSource(accounts=accounts, transfers=transfers)
+    store, expected = GraphStore(directory / "store"), []
+    for index in range(4):
+        expected.append(write_day(transfers, start + timedelta(index), notation, "month-first"))
+        if is_incremental or index == 3:
+            graph = store.ingest(source)
+    assert graph.get_column("timestamp").tolist() == expected

@@ -195,3 +195,27 @@ def test_appended_parts_with_other_sub_accounts_are_set_aside(tmp_path, separato
         (transfers / f"{index}.csv").write_text(f"src,dst\n47110{separator}00,47110.01\n")
     graph = store.ingest(source)
     assert (graph.node_count, graph.transfer_count) == (2, 1 + separators.count("."))
+
+
+@pytest.mark.parametrize("is_label", [False, True])
+@pytest.mark.parametrize("are_accounts_padded", [False, True])
+@pytest.mark.parametrize("pattern", ["30-{:0{}}-8", "001/{:0{}}", "AB_{:0{}}_7"])
+def test_fields_with_other_padding_are_refused(tmp_path, pattern, are_accounts_padded, is_label):
+    numbers = np.random.default_rng(0).choice(5000, 40, replace=False)
+    widths = (6, 1) if are_accounts_padded else (1, 6)
+    ids, other_ids = ([pattern.format(number, width) for number in numbers] for width in widths)
+    with pytest.raises(InputError, match=r"another spelling.*Pad the fields"):
+        ingest_ids(tmp_path, [ids], *((ids, other_ids) if is_label else (other_ids,)))
+
+
+@pytest.mark.parametrize("is_reversed", [False, True])
+@pytest.mark.parametrize("spelling", ["47110.0", "47110,00", "decimal"])
+def test_sub_account_0_in_another_notation_is_refused(tmp_path, spelling, is_reversed):
+    if spelling == "decimal":
+        ids = pl.Series(["47110.00", "47110.01"]).cast(pl.Decimal(10, 2))
+    else:
+        ids = pl.Series([spelling, spelling[:-1] + "1"])
+    other_ids = ids.cast(pl.String).str.replace(r"\D", "-")
+    accounts, endpoints = (other_ids, ids) if is_reversed else (ids, other_ids)
+    with pytest.raises(InputError, match="with a point in all files or in none"):
+        ingest_ids(tmp_path, [accounts], endpoints, id_matching="loose")

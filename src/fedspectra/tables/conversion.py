@@ -168,8 +168,8 @@ class Converter:
         """Return the ids of `role`, and then the columns of its other spellings that differ."""
         exact_ids = convert_ids(batch[self.roles[role]], context)
         ids, others = apply_id_matching(exact_ids, context), []
-        if ids is not exact_ids:
-            record_id_suffixes(exact_ids, role, context)
+        if context.options.id_matching == "loose":
+            record_id_suffixes(batch[self.roles[role]], role, context)
         has_exact_codes = role == "account_id" and ids is not exact_ids
         if context.options.columns.get("account_bank"):
             banks = batch[self.roles[bank_role]]

@@ -60,11 +60,15 @@ def apply_id_matching(ids: pl.Series, context: FileContext) -> pl.Series:
     return text.str.replace(r"^0+(.)", "${1}")
 
 
-def record_id_suffixes(ids: pl.Series, role: str, context: FileContext) -> None:
-    """Set the formats for the suffixes that loose matching makes invisible in the text `ids`."""
-    ids = ids.filter(ids.str.contains(r"^\d+[\W_]\d{2,}$"))
+def record_id_suffixes(values: pl.Series, role: str, context: FileContext) -> None:
+    """Set the formats for the suffixes of the unconverted `values` that loose matching removes."""
+    if not (is_text(values) or values.dtype.is_decimal()):
+        return
+    ids = values.cast(pl.String).str.extract(r'^[\s="]*(\d+[\W_]\d+)[\s\x00"]*$').drop_nulls()
     suffixes = ids.str.extract(r"(\d+)$")
     is_fraction = _remove_zero_fractions(ids) != ids
+    if values.dtype.is_decimal():
+        is_fraction |= ids.str.contains(r"\.0+$")
     for prefix, is_selected in (
         (f"{ZERO_FRACTION_FORMAT} {role}", is_fraction),
         (SUB_ACCOUNT_FORMAT, ~is_fraction),

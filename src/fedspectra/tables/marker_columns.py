@@ -34,6 +34,7 @@ _SPELLED_DELETION = (
     r"((sql|hard|soft|row|record|account)[._]?)?(deleted?|deletion|removed?|purged?)"
     rf"|del|tombstone|-[ud]|update_?(preimage|before)|{_TRANSLATED_DELETION}"
 )
+_SPELLED_UPDATE = r"updt?|(sql|row|record)[._]?(comp)?updated?"
 _INSERTION_WORDS = (
     r"\+?i|ins|((sql|row|record|account)[._]?)?(insert\w*|upsert|created?|add(ed)?|open(ed)?|new)"
 )
@@ -42,7 +43,8 @@ _ABBREVIATED_OPERATION = (
     r"|put|set"
 )
 _OPERATION_NAME = r"operation|op(eration)?(type|code|flag)"
-_GENERIC_NAME = rf"action|event(name|type)|{_OPERATION_NAME}"
+_EVENT_NAME = r"action|event(name|type)"
+_GENERIC_NAME = rf"{_EVENT_NAME}|{_OPERATION_NAME}"
 _DEBIT = r"d|dr|db|dbit|debit|s|soll|out|outgoing|outbound"
 _CREDIT = r"c|cr|crdt|credit|h|haben|in|incoming|inbound"
 MARK_WORD = f"{_DEBIT}|{_CREDIT}"
@@ -78,8 +80,8 @@ def find_deletion_check(column: str, *, is_labels_table: bool) -> Check | None:
     if not is_labels_table and re.fullmatch(_GENERIC_NAME, name):
         return _reject_deletions_among_operations
     check = find_marker_check(column)
-    if check is _check_operations or re.fullmatch("action|event(name|type)", name):
-        return partial(_reject_changes, _DELETION_WORDS)
+    if check is _check_operations or re.fullmatch(_EVENT_NAME, name):
+        return _reject_deletions
     if name == "$operation":
         return partial(_reject_changes, "[13]")
     return check if "deleted" in name else None
@@ -104,6 +106,36 @@ def _reject_changes(
     )
 
 
+def _reject_deletions(text: pl.Series, rows: pl.DataFrame, context: FileContext) -> None:
+    _reject_changes(_DELETION_WORDS, text, rows, context)
+    _reject_spelled_changes(_SPELLED_DELETION, text, rows, context)
+
+
+def _reject_spelled_changes(
+    pattern: str, text: pl.Series, rows: pl.DataFrame, context: FileContext
+) -> None:
+    """Refuse the values that match `pattern`, unless the other values show them to be categories.
+
+    Under a name such as `action`, only an insertion shows that the column is one of operations.
+    """
+    if not _match_values(text, pattern).any():
+        return
+    has_value = _create_value_search(text, context)
+    is_event = re.fullmatch(_EVENT_NAME, normalize_name(text.name).replace("_", ""))
+    if has_value(_is_insertion) if is_event else not _has_airport_codes(has_value):
+        _reject_changes(pattern, text, rows, context)
+
+
+def _create_value_search(text: pl.Series, context: FileContext) -> Callable[[ValueTest], bool]:
+    """Return a function that tests the values of `text`, and then its column in every part."""
+    values = [*map(normalize_value, text.unique().drop_nulls())]
+    return lambda test: any(map(test, values)) or context.table.has_value(text.name, test)
+
+
+def _has_airport_codes(has_value: Callable[[ValueTest], bool]) -> bool:
+    return has_value(_is_airport_code) and not has_value(_contradicts_airport_codes)
+
+
 def _reject_deletions_among_operations(
     text: pl.Series, accounts: pl.DataFrame, context: FileContext
 ) -> None:
@@ -112,17 +144,13 @@ def _reject_deletions_among_operations(
     is_deletion = _match_values(text, f"{_DELETION_WORDS}|{_SPELLED_DELETION}")
     if not is_deletion.any():
         return
-    values = [*map(normalize_value, text.unique().drop_nulls())]
-
-    def has_value(test: ValueTest) -> bool:
-        return any(map(test, values)) or context.table.has_value(text.name, test)
-
+    has_value = _create_value_search(text, context)
     # C and M are Debezium's "create" and "message" beside its U or R, and otherwise categories.
     if not has_value(_is_category) and (
         not has_value(_is_letter_c_or_m) or has_value(_is_letter_u_or_r)
     ):
         is_change_data = True
-    elif has_value(_is_airport_code) and not has_value(_contradicts_airport_codes):
+    elif _has_airport_codes(has_value):
         is_change_data = False
     elif has_value(_is_spelled_deletion):
         is_operation = re.fullmatch(_OPERATION_NAME, name.replace("_", ""))
@@ -155,7 +183,7 @@ def _contradicts_airport_codes(value: str) -> bool:
 
 def _is_delete(value: str) -> bool:
     """Unlike "removed", this is no usual state of an account or of an alert."""
-    return "delet" in value and _is_spelled_deletion(value)
+    return value == "del" or ("delet" in value and _is_spelled_deletion(value))
 
 
 def _is_insertion(value: str) -> bool:
@@ -181,7 +209,13 @@ def _is_letter_u_or_r(value: str) -> bool:
 def _check_operations(text: pl.Series, transfers: pl.DataFrame, context: FileContext) -> None:
     has_credits = (text == "C").any()  # D is then a debit. Debezium's "create" is in lower case.
     _reject_changes(f"{_CHANGE_WORDS}|{'u' if has_credits else '[ud]'}", text, transfers, context)
+    _reject_spelled_changes(f"{_SPELLED_DELETION}|{_SPELLED_UPDATE}", text, transfers, context)
     _reject_statement_rows(text, transfers, context)
+
+
+def _check_events(text: pl.Series, transfers: pl.DataFrame, context: FileContext) -> None:
+    _reject_changes(_CHANGE_WORDS, text, transfers, context)
+    _reject_spelled_changes(f"{_SPELLED_DELETION}|{_SPELLED_UPDATE}", text, transfers, context)
 
 
 def _reject_statement_rows(text: pl.Series, transfers: pl.DataFrame, context: FileContext) -> None:
@@ -263,7 +297,7 @@ def _get_column_name(role: str, context: FileContext) -> str:
 _CHECKS: dict[str, Check] = {
     r"(cdc|dml)?(op|operation)(type|code|flag)?|(cdc|change|dml)(type|flag|action)|rowkind"
     r"|metadata\$action|syschangeoperation|headerchangeoper": _check_operations,
-    r"action|event(name|type)": partial(_reject_changes, _CHANGE_WORDS),
+    _EVENT_NAME: _check_events,
     r"(is|fivetran|hoodieis)?deleted(flag)?": partial(_reject_changes, "true|t|1|yes|y"),
     r"(abcdc|sdc)?deletedat": partial(_reject_changes, r"(?!0$|0001|1970|9999).+"),
     r"\$operation": partial(_reject_changes, "[134]"),

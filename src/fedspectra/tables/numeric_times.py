@@ -87,7 +87,8 @@ def _infer_unit(numbers: NDArray[np.float64], name: str, context: FileContext) -
             notation = "serial-date"
     elif is_serial and _are_recent_short_dates(sample) and not scale:
         # 041225 among 031225 and 061225 is no serial date.
-        notation = "short-year" if context.table.find_formats(_SHORT_DATES) else notation
+        if context.table.find_formats(_SHORT_DATES) or not _are_serial_dates(sample, name, context):
+            notation = "short-year"
     assumed_name = f"{ASSUMED_PREFIX}{_NOTATION} {name}"
     if notation == "short-year" and _are_day_numbers(sample, name, context):
         notation = None
@@ -99,7 +100,7 @@ def _infer_unit(numbers: NDArray[np.float64], name: str, context: FileContext) -
         if notation == "short-year" and assumed_name not in context.formats:
             context.set_format(_SHORT_DATES, "present")
             context.set_format(f"{_NOTATION} {name}", "short dates")
-        elif notation == "serial-date" and order and assumed_name not in context.formats:
+        elif notation == "serial-date" and assumed_name not in context.formats:
             context.set_format(f"{_NOTATION} {name}", "day counts")
         # A step counter passes through these ranges too, which the other part files then show.
         if (scale or context.assume_format(name, "calendar times")) == "step numbers":
@@ -121,7 +122,8 @@ def _are_serial_dates(sample: NDArray[np.float64], name: str, context: FileConte
     if context.options.date_order == "year-first":  # The years would be 2003 to 2005.
         return True
     if (notation := _infer_day_notation(sample, name, context)) is None:
-        context.set_format(f"{ASSUMED_PREFIX}{_NOTATION} {name}", "short dates")
+        notation = "short dates" if context.options.date_order else "day counts"
+        context.set_format(f"{ASSUMED_PREFIX}{_NOTATION} {name}", notation)
     return notation == "day counts"
 
 
@@ -224,7 +226,7 @@ def _find_date_notation(sample: NDArray[np.float64]) -> str | None:
         return None
     high, low = np.divmod(sample, 10_000)
     first, second = np.divmod(high, 100)
-    if np.all((low >= 1990) & (low < 2050)):
+    if np.all((low >= 1990) & (low < 2050) & (first > 0)):  # 112026 is November 20.
         return "year-last" if are_valid(first, second) or are_valid(second, first) else None
     is_short_year = np.all((high >= 15) & (high <= 31)) and _are_short_dates(sample, "year-first")
     return "short-year" if is_short_year or _are_recent_short_dates(sample) else None

@@ -23,6 +23,7 @@ _SAMPLE_SIZE_IN_GROUP = 8
 _MIN_ROW_COUNT = 5
 _MIN_SHARE = 0.1
 _SHAPE_LIMIT = 4
+_FIELD = re.compile(r"[^\W_]+")
 
 
 class EndpointChecker:
@@ -135,10 +136,14 @@ def _create_spelling_error(
     origin: str, kind: str, misspelled: Sequence[tuple[str, str]], sample_size: int
 ) -> EndpointError:
     example = " for ".join(map(repr, misspelled[0]))
+    advice = "Pass --id-matching loose to disregard case, punctuation and leading zeros, or"
+    if unjoined := next((pair for pair in misspelled if _differ_in_inner_padding(*pair)), None):
+        example = " for ".join(map(repr, unjoined))
+        advice = "Pad the fields of the ids in the same way in all files, or pass"
     return EndpointError(
         f"{origin}: {len(misspelled) / sample_size:.0%} of the {kind} ids are accounts only under "
-        f"another spelling, such as {example}. Pass --id-matching loose to disregard case, "
-        "punctuation and leading zeros, or --id-matching exact if these ids are different."
+        f"another spelling, such as {example}. {advice} --id-matching exact if these ids are "
+        "different."
     )
 
 
@@ -161,6 +166,25 @@ def _have_different_fields(first_id: str, second_id: str) -> bool:
     return first[1::2] == second[1::2] and first[::2] != second[::2]
 
 
+def _differ_in_inner_padding(first_id: str, second_id: str) -> bool:
+    """Return whether the ids are equal only without the zeros that loose matching keeps."""
+    first, second = (_FIELD.findall(text.upper()) for text in (first_id, second_id))
+    are_equal = [field.lstrip("0") for field in first] == [field.lstrip("0") for field in second]
+    return are_equal and "".join(first).lstrip("0") != "".join(second).lstrip("0")
+
+
+def _pad_fields(text: str, template: str) -> list[str]:
+    """Return `text` with the separators of `template`: with its fields' widths, and unpadded."""
+    fields = [field.lstrip("0") or "0" for field in _FIELD.findall(text)]
+    if len(fields) < 2 or len(fields) != len(_FIELD.findall(template)):
+        return []
+    padded, unpadded = iter(fields), iter(fields)
+    return [
+        _FIELD.sub(lambda slot: next(padded).zfill(len(slot[0])), template),
+        _FIELD.sub(lambda _: next(unpadded), template),
+    ]
+
+
 def _list_spellings(text: str, templates: Sequence[str]) -> list[str]:
     """Return `text` in either case: as it is, bare, and padded and punctuated like `templates`."""
     compact = re.sub(r"(?<!^)-|[^\w-]|_", "", text)
@@ -168,7 +192,7 @@ def _list_spellings(text: str, templates: Sequence[str]) -> list[str]:
     for template in templates:
         characters = iter(bare.zfill(sum(map(str.isalnum, template))))
         filled = [next(characters) if slot.isalnum() else slot for slot in template]
-        spellings.append("".join([*filled, *characters]))
+        spellings += ["".join([*filled, *characters]), *_pad_fields(text, template)]
     if integer := re.fullmatch(r"(-?\d+)[.,]0+", text):
         spellings += _list_spellings(integer[1], templates)
     return [change(spelling) for spelling in spellings for change in (str.upper, str.lower)]
