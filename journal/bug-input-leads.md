@@ -6,6 +6,7 @@ Leads from models testing input files. Checks of this release had caused each.
 |---|---|---|---|
 | A renamed Databricks file was skipped silently | Its commit did not list the name, as for a failed task | It stands for a missing committed file with the same transaction, task attempt and file number | `test_committed_files.py` |
 | Parts such as `t.csv.3fa85f64` were skipped silently | The AWS CLI names partial downloads so | It draws from `string.hexdigits`, so 8% of its suffixes are in lower case. Those of one case are parts if there are four, and two more for each other one | The same |
+| `TXN.5Feb2026` was skipped silently | Its suffix has 8 hexadecimal digits in both cases | Digits around `Feb` or `Dec` are a date | The same |
 | A Delta table that gained a nested column was refused | The older files got the column as null, which made it a feature | Only columns of primitive types are added | `test_delta_nested_columns.py` |
 | An `op_code` of `DEL`, `BOM` and `MAA` was refused | `DEL` always was a deletion | It is a category if all other values have three letters and none abbreviates an operation | `test_account_operations.py` |
 

@@ -219,3 +219,14 @@ def test_sub_account_0_in_another_notation_is_refused(tmp_path, spelling, is_rev
     accounts, endpoints = (other_ids, ids) if is_reversed else (ids, other_ids)
     with pytest.raises(InputError, match="with a point in all files or in none"):
         ingest_ids(tmp_path, [accounts], endpoints, id_matching="loose")
+
+
+@pytest.mark.xfail(
+    reason="bank13/unpadded_fields_miss_accounts: a loose key has no fields",
+    raises=pytest.fail.Exception,
+    strict=True,
+)
+def test_fields_with_other_padding_are_refused_under_loose_matching(tmp_path):
+    ids = ["30-000162-8"]
+    with pytest.raises(InputError):
+        ingest_ids(tmp_path, [ids], ids, ["30-162-8"], id_matching="loose")

@@ -184,3 +184,10 @@ def test_concurrent_downloads_are_skipped(tmp_path, seed):
     names = [f"t.csv.{text}" for text in map("".join, suffixes) if not text.isdecimal()]
     write_files(tmp_path, dict.fromkeys(["a.csv", *names], CONTENT))
     assert list_names(tmp_path) == ["a.csv"]
+
+
+@pytest.mark.parametrize("name", ["TXN.5Feb2026", "t.csv.1DEC2026", "TXN.2026Dec1"])
+def test_part_whose_suffix_is_a_date_of_hexadecimal_digits_is_listed(tmp_path, name):
+    for each in ("a.csv", name):
+        (tmp_path / each).write_text("src,dst\n1,2\n")
+    assert len(list_parts(tmp_path)) == 2

@@ -33,10 +33,11 @@ _AUXILIARY_FILE_NAME = re.compile(
     re.IGNORECASE,
 )
 _DOWNLOAD_NAME = re.compile(
-    r".*\.((csv|tsv|txt|parquet|gz|bz2|zst)\.(?!\d+$)|(?-i:(?=.*[a-f])(?=.*[A-F])))[0-9a-f]{8}",
+    r".*\.((csv|tsv|txt|parquet|gz|bz2|zst)\.(?!\d+$)|(?-i:(?=.*[a-f])(?=.*[A-F])))"
+    r"(?!\d*(feb|dec)\d*$)[0-9a-f]{8}",
     re.IGNORECASE,
 )
-"""The AWS CLI and boto3 append 8 random hexadecimal digits. Decimal ones can be a date."""
+"""The AWS CLI and boto3 append 8 random hexadecimal digits. 20260205 and 5Feb2026 are dates."""
 _MIN_HASHED_NAME_COUNT = 4
 """The letters of four downloads' suffixes all have one case with a probability of 7e-5."""
 _UNSUPPORTED_TABLE_NAME = re.compile(

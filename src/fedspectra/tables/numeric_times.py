@@ -87,7 +87,8 @@ def _infer_unit(numbers: NDArray[np.float64], name: str, context: FileContext) -
             notation = "serial-date"
     elif is_serial and _are_recent_short_dates(sample) and not scale:
         # 041225 among 031225 and 061225 is no serial date.
-        if context.table.find_formats(_SHORT_DATES) or not _are_serial_dates(sample, name, context):
+        has_short_dates = context.table.find_formats(_SHORT_DATES)
+        if has_short_dates or not _are_serial_dates(sample, name, context):
             notation = "short-year"
     assumed_name = f"{ASSUMED_PREFIX}{_NOTATION} {name}"
     if notation == "short-year" and _are_day_numbers(sample, name, context):
