@@ -112,6 +112,19 @@ def test_export_overrides_an_earlier_correction_beside_a_new_review(bank, review
     job.check_values()
 
 
+@pytest.mark.parametrize("agreeing_count", [0, 10])
+def test_reissued_overrides_with_one_more_row_win_over_the_export(bank, agreeing_count):
+    job = Job(bank, "labels", 0)
+    overrides, paths = dict.fromkeys([*range(100, 100 + agreeing_count), *range(5)], 0), {}
+    for day in range(3):
+        overrides[5 + day] = 0
+        for name, values in (("export", create_values(20 + day)), ("overrides", overrides)):
+            expired = [paths[name]] if day else []
+            paths[name] = job.deliver_rows(f"{name}-{day}", values)
+            delete_files(expired)
+            job.check_values()
+
+
 def add_account_to_export(job, shard_count):
     """Replace an export of 70% of the table's rows by one with one more id, after a correction."""
     job.deliver_rows("history", dict.fromkeys(range(85, ACCOUNT_COUNT), 0))
@@ -178,3 +191,22 @@ def test_unchanged_export_with_fewer_shards_overrides_an_earlier_correction(bank
 def test_reviews_survive_a_repartition_of_their_alerts_with_an_unread_row(bank):
     job = ScheduledJob(bank, 1198)
     assert find_failure(job, deliver_alerts(job))[0] == "right"
+
+
+@pytest.mark.xfail(
+    reason="bank13/reissued_overrides_lose_to_export: the list equals a copy or a compaction",
+    raises=AssertionError,
+    strict=True,
+)
+@pytest.mark.parametrize("override_count", [5, 10])
+def test_unchanged_or_doubled_overrides_win_over_the_export(bank, override_count):
+    job = Job(bank, "labels", 0)
+    paths = [job.deliver_rows("export-0", create_values(20))]
+    paths.append(job.deliver_rows("overrides-0", dict.fromkeys(range(5), 0)))
+    job.check_values()
+    job.deliver_rows("export-1", create_values(21))
+    paths[0].unlink()
+    job.check_values()
+    job.deliver_rows("overrides-1", dict.fromkeys(range(override_count), 0))
+    paths[1].unlink()
+    job.check_values()

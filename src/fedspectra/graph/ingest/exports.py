@@ -336,9 +336,18 @@ class _Comparison:
         """Return whether `file` has a row that all of `sources` lacked."""
         hashes = self._present.rows[file]["row_hash"].to_numpy()
         earlier = self._sort_hashes(sources)
-        if len(hashes) < len(earlier):  # The last row of a truncated file can be incomplete.
-            hashes = hashes[:-1]
+        if len(hashes) < len(earlier) and not self._repeats_whole_source(file, sources):
+            hashes = hashes[:-1]  # The last row of a truncated file can be incomplete.
         return not _contains(earlier, np.sort(hashes)).all()
+
+    def _repeats_whole_source(self, file: int, sources: frozenset[int]) -> bool:
+        """Return whether `file` equals one of `sources`, except for a new or changed last row."""
+        hashes = np.sort(self._present.rows[file]["row_hash"].to_numpy()[:-1])
+        return any(
+            len(self._earlier.rows[source]) - len(hashes) in (0, 1)
+            and _contains(self._earlier.sort_hashes(frozenset([source])), hashes).all()
+            for source in sources.intersection(self._sources[file])
+        )
 
     def _find_namesakes(self, file: int, sources: Collection[int]) -> frozenset[int]:
         """Return the replaced files whose name `file` has, given some of its `sources`.
