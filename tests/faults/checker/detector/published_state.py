@@ -12,6 +12,7 @@ CLOCK_FIELD_NAMES = {
     "has_partial_shift": "is_partial",
     "has_routine_jump": "is_routine",
     "has_unconfirmed_lead": "is_waiting",
+    "phase_lead": "phase",
 }
 """From the published name of a field to the checker's, where they differ."""
 
@@ -62,4 +63,6 @@ def _decode_incident(fields: dict) -> Incident:
 def _decode_clock(fields: dict) -> Clock:
     feed = {"latest_time": fields.get("latest_time"), "clock_jump": fields.get("jump", 0)}
     renamed = {CLOCK_FIELD_NAMES.get(name, name): value for name, value in fields.items()}
-    return _create_record(Clock, renamed, feed=feed)
+    # `Clock` derives `has_advanced` from its last two feeds.
+    previous_feed = {"latest_time": feed["latest_time"] - 1} if fields.get("has_advanced") else feed
+    return _create_record(Clock, renamed, feed=feed, previous_feed=previous_feed)
