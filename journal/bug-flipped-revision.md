@@ -32,6 +32,6 @@ earlier state exists to compare with. The `mod_revision` of a superseded write i
 **Cost.** A comparison reads all keys four times instead of once, and waits up to 0.1 s for etcd's watch. The first one after a restore or
 an upgrade waits up to 1.5 s for a silent peer.
 
-**Tests.** In `tests/coordinator/etcd/`: `test_revision_check.py`,
+**Tests.** In `tests/coordinator/etcd/`: `test_revision_check.py`, whose case without a digest is expected to fail,
 `test_member_recovery.py::test_flipped_revision_does_not_spread_in_a_snapshot` and
 `test_gateway.py::test_each_flipped_bit_in_the_revisions_of_a_new_key_is_noticed`.
