@@ -26,6 +26,7 @@ class Feed:
     state: BankState = field(default_factory=BankState)
     status: FeedStatus | None = None
     gap_end: int = 0
+    held_times: range = range(0)
     exports: deque = field(default_factory=deque)
     """The delivery time, the start and the end of each export that has not been delivered."""
 
@@ -39,7 +40,7 @@ class Feed:
 
     def deliver_exports(self, time):
         previous = self.status
-        while self.exports and self.exports[0][0] <= time:
+        while self.exports and self.exports[0][0] <= time and time not in self.held_times:
             _, start, end = self.exports.popleft()
             jump = self.status.clock_jump if self.status else 0
             if self.status and abs(gap := start - self.status.latest_time) > 1500:
@@ -195,7 +196,15 @@ def test_lasting_shift_back_stays_flagged_through_the_evening(seed):
     assert list_incidents(seed, [HOUR], fault, has_nights=True) == [("time_shift", True)]
 
 
-@expect_failure("The feed's offset absorbs each common night, and follows its lag too slowly")
-def test_shift_by_day_at_the_only_bank_that_never_closes_is_flagged():
-    feeds = create_feeds((0, 24), (8, 18), (8, 18))
+@pytest.mark.parametrize("shift_hours", [-2, 2, 5])
+def test_shift_by_day_at_the_only_bank_that_never_closes_is_flagged(shift_hours):
+    feeds, fault = create_feeds((0, 24), (8, 18), (8, 18)), create_fault(shift_hours * HOUR)
+    assert run_feeds(feeds, Random(0), fault) == [("time_shift", False)]
+
+
+@expect_failure("The feed's offset absorbs the others' delay, and follows its lag too slowly")
+def test_shift_after_a_common_delay_is_flagged_until_it_ends():
+    feeds = create_feeds(*[(0, 24)] * 3)
+    for feed in feeds[1:]:
+        feed.held_times = range(ONSET - 3 * HOUR, ONSET - HOUR)
     assert run_feeds(feeds, Random(0), create_fault(2 * HOUR)) == [("time_shift", False)]

@@ -317,6 +317,10 @@ def align_clock(clock: FeedClock, now: int) -> FeedClock:
         is_final = clock.is_shifted and now - (clock.shift_counted_at or 0) >= MIN_NIGHT_SECONDS
         if (is_final and not clock.has_jumped) or 2 * shift < clock.jump:
             return _move_offset(clock, shift, shift)
+    is_continuous = not (clock.is_shifted or clock.has_jumped)
+    if clock.has_passed_night and is_continuous and shift <= -MIN_SHIFT:
+        # A feed without a night has absorbed the hours that the time has now made up.
+        return _move_offset(clock, shift, shift)
     if clock.has_jumped and not clock.has_routine_jump:
         absorbed_shift, clock = clock.absorbed_shift, replace(clock, absorbed_shift=0)
         # The correction of a shift that was taken for the feed's usual offset is no fault.

@@ -130,6 +130,9 @@ class Clock:
             if has_expired or shift < jump / 2:
                 self.move_offset(shift, shift)
                 return
+        if self.has_passed_night and shift <= -2700 and not (self.is_shifted or is_changed):
+            self.move_offset(shift, shift)
+            return
         if is_changed and not self.is_routine:
             absorbed, self.absorbed_shift = self.absorbed_shift, 0
             is_large = absorbed >= 2700 and jump <= -2700 and not self.is_shifted
