@@ -210,3 +210,13 @@ def test_unchanged_or_doubled_overrides_win_over_the_export(bank, override_count
     job.deliver_rows("overrides-1", dict.fromkeys(range(override_count), 0))
     paths[1].unlink()
     job.check_values()
+
+
+@pytest.mark.xfail(
+    reason="correction_beside_export_matches_deleted_row: only some shards counted as an export",
+    raises=AssertionError,
+    strict=True,
+)
+def test_corrections_apply_if_each_arrives_in_one_ingest_with_an_export(bank):
+    job = ScheduledJob(bank, 4081)
+    assert find_failure(job, itertools.islice(deliver_exports(job), 0, 5, 2))[0] == "right"
