@@ -17,8 +17,8 @@ rewritten after the digest, a digest that was compacted, and a flip while etcd r
 - A member without a readable digest, as after a snapshot, takes one from a peer's status. The sender's own predates the flip.
 - A comparison also follows every 1,000 revisions, so that a busy cluster does not compact the digest.
 
-A stopped member's flip is found before it votes. If a running leader sends its flip, both copies prove invalid. With 3 replicas
-that is a halt, which a restore on the third ends.
+A stopped member's flip is found before it votes. If a running leader sends its flip, every copy proves invalid. If they are a
+majority, that is [a halt](bug-running-flip-halts-replicas.md).
 
 **Failed attempt.** The replay alone missed a `mod_revision` that moved a write into the next transaction. Each rewritten key is therefore
 also read at that revision and the one before.

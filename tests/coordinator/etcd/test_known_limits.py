@@ -5,9 +5,10 @@ import pytest
 from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 
 from fedspectra.coordinator.etcd.decisions import Resume, decide_start
+from fedspectra.coordinator.etcd.failures import FailureRecord
 from fedspectra.coordinator.etcd.peer_certificates import prepare_peer_certificates
 from fedspectra.coordinator.etcd.restore_rule import create_restored_state, has_later_data
-from fedspectra.coordinator.etcd.status import MemberStatus
+from fedspectra.coordinator.etcd.status import MemberStatus, describe_member
 from fedspectra.pki import layout
 from fedspectra.pki.authority import read_certificate
 from tests.coordinator.cluster import Cluster
@@ -99,3 +100,26 @@ def test_pinned_member_has_a_certificate_that_release_0_1_accepts(tmp_path):
         config.kit_directory, config.address, {config.name: key}, tmp_path
     )
     assert read_certificate(path).issuer == kit_certificate.issuer
+
+
+def create_invalid_majority(replica_count):
+    """Return the statuses after a snapshot has spread a flipped bit."""
+    data, failures = create_data(10, epoch=0), FailureRecord(has_invalid_values=True)
+    invalid = describe_member(data, failures, is_active=False, has_leader=False)
+    minority_count = replica_count // 2
+    return [invalid, *[create_status(data)] * minority_count, *[invalid] * minority_count]
+
+
+@expect_failure("running_flip_halts_five_replicas: an invalid member withdraws its vote")
+@pytest.mark.parametrize("replica_count", [3, 5])
+def test_majority_can_vote_after_a_snapshot_has_spread_a_flip(replica_count):
+    statuses = create_invalid_majority(replica_count)
+    assert sum(status.has_log for status in statuses) > replica_count // 2
+
+
+@pytest.mark.parametrize("replica_count", [3, 5])
+def test_halt_beside_a_majority_with_invalid_values_names_the_restore(replica_count):
+    statuses = {str(n): each for n, each in enumerate(create_invalid_majority(replica_count))}
+    configuration = create_configuration(replica_count)
+    decision = decide_start("0", statuses, configuration, awaits_silent_replicas=False)
+    assert "run `fedspectra restore` on an intact replica" in decision.reason

@@ -195,6 +195,8 @@ def _describe_halt(statuses: Mapping[str, MemberStatus], silent_names: str, epoc
         )
     if damaged_names := ", ".join(sorted(n for n in statuses if statuses[n].is_damaged)):
         reason += f"; the data of {damaged_names} is damaged"
+        if not silent_names and 0 < sum(s.has_log for s in statuses.values()) <= len(statuses) // 2:
+            reason += ". If that lasts, stop all and run `fedspectra restore` on an intact replica"
     if (restore := find_latest_restore(statuses)) and restore.epoch > epoch:
         later_names = [other for other, s in statuses.items() if has_later_data(s, restore)]
         reason = _describe_later_data(later_names) if later_names else reason
