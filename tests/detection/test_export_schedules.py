@@ -7,7 +7,7 @@ from random import Random
 import pytest
 
 from fedspectra.detection.accumulation import RoundContext, add_interval
-from fedspectra.detection.clocks import advance_time, align_clock, observe_feed
+from fedspectra.detection.clocks import FeedClock, advance_time, align_clock, observe_feed
 from fedspectra.detection.state import BankState
 from fedspectra.protocol.evidence import FeedStatus, Interval
 from tests.detection.test_known_limits import expect_failure
@@ -27,6 +27,7 @@ class Feed:
     status: FeedStatus | None = None
     gap_end: int = 0
     held_times: range = range(0)
+    closed_times: range = range(0)
     exports: deque = field(default_factory=deque)
     """The delivery time, the start and the end of each export that has not been delivered."""
 
@@ -35,7 +36,8 @@ class Feed:
         if self.opening_hours != (0, 24):
             opens_at, closes_at = (time // DAY * DAY + HOUR * each for each in self.opening_hours)
             start, end = max(start, opens_at), min(end, closes_at)
-        if shift is not None and start < end and time % self.period == self.phase:
+        is_open = start < end and start not in self.closed_times
+        if shift is not None and is_open and time % self.period == self.phase:
             self.exports.append((time + delay, start + shift, end + shift))
 
     def deliver_exports(self, time):
@@ -208,3 +210,18 @@ def test_shift_after_a_common_delay_is_flagged_until_it_ends():
     for feed in feeds[1:]:
         feed.held_times = range(ONSET - 3 * HOUR, ONSET - HOUR)
     assert run_feeds(feeds, Random(0), create_fault(2 * HOUR)) == [("time_shift", False)]
+
+
+@expect_failure("A step of the time counts for a feed without a night until its next export")
+def test_hourly_feed_that_never_closes_is_not_overdue_when_the_time_passes_a_weekend():
+    clock = FeedClock(reported_at=0, delivered_at=0, pauses=(HOUR,) * 5, latest_time=0, offset=0)
+    feed = FeedStatus(window_start=0, latest_time=0, max_pause=0)
+    assert observe_feed(clock, feed, False, 2 * DAY, Interval(token="", snapshot=1))[1] is None
+
+
+@expect_failure("K15: a closing day that the history lacks is longer than any routine pause")
+def test_common_holiday_leaves_no_open_time_shift():
+    feeds = create_feeds((9, 17), (6, 22), (7, 21))
+    for feed in feeds:
+        feed.closed_times = range(MIDNIGHT + DAY, MIDNIGHT + 2 * DAY)
+    assert ("time_shift", True) not in run_feeds(feeds, Random(0))

@@ -58,3 +58,19 @@ def test_night_that_the_time_has_mostly_passed_is_routine_with_a_usual_opening(h
         clock, _ = observe_feed(clock, feed, False, now, Interval(token="", snapshot=1))
         model.observe_feed(msgspec.to_builtins(feed), False, now, times)
     assert clock.has_routine_jump == model.is_routine == has_usual_opening
+
+
+@pytest.mark.parametrize(("step_hours", "stale_hour"), [(14, 8), (38, 8), (18, 4)])
+def test_holiday_in_one_step_leaves_a_third_of_the_routine_pause(step_hours, stale_hour):
+    clock, model = None, Clock(reported_at=0, delivered_at=0)
+    feed = FeedStatus(window_start=0, latest_time=0, max_pause=614_400, weekday_pause=76_800)
+    times, is_stale = {"start_time": None, "end_time": None}, []
+    for hour in (0, *range(step_hours, step_hours + 12)):
+        clock, interval = observe_feed(
+            clock, feed, False, 3600 * hour, Interval(token="", snapshot=1)
+        )
+        expected = model.observe_feed(msgspec.to_builtins(feed), False, 3600 * hour, times)
+        assert (interval and interval.weight) == (expected and expected["weight"])
+        is_stale.append(interval is not None)
+    # The first hour beyond the routine pause is the initial export period.
+    assert is_stale[1:].index(True) == stale_hour + 1

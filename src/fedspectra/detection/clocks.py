@@ -138,14 +138,20 @@ def observe_feed(
         weight = max(min(pause, period) / SLOT_SECONDS, 1.0)
         return clock, replace(template, start_time=template.end_time, weight=weight, scores=scores)
 
+    routine_pause = (feed.max_pause or 0) if feed.weekday_pause is None else feed.weekday_pause
     # A bank that has only dates cannot tell its routine pauses from its history.
-    routine_pause = max(feed.max_pause or 0, clock.longest_pause if feed.latest_time is None else 0)
+    routine_pause = max(routine_pause, clock.longest_pause if feed.latest_time is None else 0)
     if previous.reported_at <= previous.delivered_at:
         # Among slower exports, the time advances in one step over several of this feed's periods.
         period *= 1 + clock.early_delivery_count
-    if clock.has_routine_jump and routine_pause < MIN_NIGHT_SECONDS <= now - previous.reported_at:
+    time_step = now - previous.reported_at
+    if clock.has_routine_jump and routine_pause < MIN_NIGHT_SECONDS <= time_step:
         # The time has only now passed the night after which this feed had already delivered.
         pause = max(previous.reported_at - previous.delivered_at, 0)
+        clock = replace(clock, delivered_at=now - pause)
+    elif MIN_NIGHT_SECONDS <= routine_pause < time_step and pause - time_step < routine_pause:
+        # The time has passed a holiday or a weekend in one step, and this bank may open later.
+        pause = 2 * routine_pause // 3
         clock = replace(clock, delivered_at=now - pause)
     if clock.latest_time is not None and clock.offset is not None:
         # The next export is due one period after the time that the last one has reached.
@@ -153,7 +159,7 @@ def observe_feed(
         if not (clock.is_shifted and clock.has_routine_jump):
             lead = min(lead, 0)
         period += max(lead + clock.phase_lead, 0)
-    overdue = min(pause - period - routine_pause, now - previous.reported_at, MAX_ROUND_SECONDS)
+    overdue = min(pause - period - routine_pause, time_step, MAX_ROUND_SECONDS)
     if overdue <= 0:
         return clock, None
     return clock, replace(

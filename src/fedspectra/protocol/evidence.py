@@ -91,6 +91,8 @@ class FeedStatus(Message, frozen=True, kw_only=True, omit_defaults=True):
     max_pause: Annotated[int, Meta(ge=0, le=MAX_DATA_TIME)] | None = None
     """Seconds without new rows that are routine at this time of day. None while the bank is not
     following its appends, as after a full export."""
+    weekday_pause: Annotated[int, Meta(ge=0, le=MAX_DATA_TIME)] | None = None
+    """`max_pause` for this day of the week, if that is less. It decides when the feed is stale."""
     has_baseline: bool = True
     """False while the history is too short for the statistics that need a baseline."""
     corrections: Annotated[tuple[Correction, ...], Meta(max_length=MAX_CORRECTION_COUNT)] = ()

@@ -48,6 +48,7 @@ class Feed(Schema):
     is_unusual_jump: bool = False
     has_usual_opening: bool = False
     max_pause: int | None = None
+    weekday_pause: int | None = None
     has_baseline: bool = True
     corrections: Annotated[tuple[tuple[int, int, float], ...], Meta(max_length=16)] = ()
 

@@ -1,5 +1,6 @@
 """Clock shifts at a bank that has rows only from 06:00 to 14:00."""
 
+import numpy as np
 import polars as pl
 import pytest
 
@@ -87,11 +88,28 @@ def test_shift_forward_before_the_closing_time_is_flagged_at_a_bank_with_weekend
     assert bank.describe_incidents()[-1:] == [("time_shift", True)]
 
 
-@mark_open_bug("The weekend's pause is routine at the closing time of every day")
-def test_feed_that_does_not_start_on_a_thursday_is_stale_within_a_day(tmp_path):
+def test_feed_that_does_not_start_on_a_thursday_is_stale_by_friday_noon(tmp_path):
     bank = create_weekday_bank(tmp_path)
     bank.run_steps(CLOSING_STEP)
-    assert bank.run_steps(OPENING_STEP - CLOSING_STEP + 288, lambda rows: rows.clear())[-1].flagged
+    entries = bank.run_steps(12 * 46, lambda rows: rows.clear())
+    assert entries[OPENING_STEP - CLOSING_STEP].trust == 1 and entries[-1].flagged
+
+
+@mark_open_bug("A routine pause counts 1.5 times, and is rounded up to a power of 2")
+def test_feed_that_does_not_start_in_the_morning_is_stale_within_3_hours(tmp_path):
+    bank = create_bank(tmp_path)
+    bank.run_steps(CLOSING_STEP)
+    assert bank.run_steps(OPENING_STEP - CLOSING_STEP + 36, lambda rows: rows.clear())[-1].flagged
+
+
+def test_weekend_is_routine_only_from_friday_to_monday(tmp_path):
+    bank = create_weekday_bank(tmp_path)
+    bank.run_steps(1)
+    calendar = bank.stream._monitor.state.profile.calendar
+    monday_closing = (HISTORY_END // DAY + 5) * DAY + 14 * HOUR
+    edges = [np.full(2, monday_closing + day * DAY) for day in range(7)]
+    hours = [calendar.predict_weekly_pauses(each)[0] / 1.5 / 12 for each in edges]
+    assert hours == pytest.approx([16] * 4 + [64] * 3, abs=0.5)
 
 
 @mark_open_bug("Within 90 minutes of the closed hours, the usual rows count as a surge")

@@ -18,6 +18,7 @@ _BATCH_RADIUS = 9
 _PAUSE_RADIUS = 36
 _SHIFT_RADIUS = 18
 """Slots by which daylight saving time or a late batch can move a rise in volume."""
+_SLOTS_PER_WEEK = 7 * SLOTS_PER_DAY
 _NIGHT_SLOT_COUNT = MIN_NIGHT_SECONDS // SLOT_SECONDS
 
 
@@ -30,6 +31,9 @@ class Calendar(msgspec.Struct, frozen=True):
     """`[SLOTS_PER_DAY]`: the longest run of empty slots that began within 3 hours of the slot."""
     pause_row_count: float
     """The rows that were expected during the third largest pause. Two may have been outages."""
+    weekly_pauses: Float64Array | None = None
+    """`[7 * SLOTS_PER_DAY]`, from Monday: `pauses`, but with those of a day or more only on the
+    days of the week that had one. None in the state of release 0.2."""
 
     @classmethod
     def fit(cls, history: Rows, is_healthy_slot: BoolArray) -> Self:
@@ -53,7 +57,10 @@ class Calendar(msgspec.Struct, frozen=True):
         expected = np.cumsum(row_counts[day_kinds, day_slots])
         missing_counts = np.append(expected[occupied[1:] - 1] - expected[occupied[:-1]], [0, 0, 0])
         pauses = _view_neighbors(pauses, _PAUSE_RADIUS).max(axis=1)
-        return cls(row_counts, pauses, float(np.sort(missing_counts)[-3]))
+        weekly_pauses = _fit_weekly_pauses(
+            _locate_week_slots(history.slots.edges), occupied, pauses
+        )
+        return cls(row_counts, pauses, float(np.sort(missing_counts)[-3]), weekly_pauses)
 
     def predict_row_counts(self, edges: Float64Array) -> Float64Array:
         """Return the routine rows of a whole slot at each interval between `edges`."""
@@ -80,6 +87,12 @@ class Calendar(msgspec.Struct, frozen=True):
         """Return the number of empty slots that is routine from each interval between `edges`."""
         return 1.5 * self.pauses[_locate_slots(edges)[1]]
 
+    def predict_weekly_pauses(self, edges: Float64Array) -> Float64Array:
+        """Return `predict_pauses` without the weekend's pause on the other days of the week."""
+        if self.weekly_pauses is None:
+            return self.predict_pauses(edges)
+        return 1.5 * self.weekly_pauses[_locate_week_slots(edges)]
+
     def is_unusual_gap(self, start: float, end: float) -> bool:
         """Return whether the empty time from `start` to `end` is not the routine pause near it.
 
@@ -102,8 +115,28 @@ class Calendar(msgspec.Struct, frozen=True):
 
 def _locate_slots(edges: Float64Array) -> tuple[NDArray[np.intp], NDArray[np.intp]]:
     """Return 1 at the weekend or else 0, and the slot of the day, of each interval's middle."""
-    days, seconds = np.divmod((edges[:-1] + edges[1:]).astype(np.intp) // 2, DAY_SECONDS)
-    return (days + 3) % 7 // 5, seconds // SLOT_SECONDS
+    days, day_slots = np.divmod(_locate_week_slots(edges), SLOTS_PER_DAY)
+    return days // 5, day_slots
+
+
+def _locate_week_slots(edges: Float64Array) -> NDArray[np.intp]:
+    """Return the slot of the week, counted from Monday, of each interval's middle."""
+    seconds = (edges[:-1] + edges[1:]).astype(np.intp) // 2 + 3 * DAY_SECONDS
+    return seconds // SLOT_SECONDS % _SLOTS_PER_WEEK
+
+
+def _fit_weekly_pauses(
+    week_slots: NDArray[np.intp], occupied: NDArray[np.intp], pauses: Float64Array
+) -> Float64Array:
+    """Return `Calendar.weekly_pauses`, given the history's `week_slots` and `occupied` indices."""
+    starts, lengths = week_slots[occupied[:-1]], np.diff(occupied) - 1
+    is_long = lengths >= SLOTS_PER_DAY
+    short_pauses, has_long_pause = np.zeros(SLOTS_PER_DAY), np.zeros(_SLOTS_PER_WEEK, np.bool_)
+    np.maximum.at(short_pauses, starts[~is_long] % SLOTS_PER_DAY, lengths[~is_long])
+    short_pauses = _view_neighbors(short_pauses, _PAUSE_RADIUS).max(axis=1)
+    for start, length in zip(starts[is_long], lengths[is_long], strict=True):
+        has_long_pause[np.arange(start - _PAUSE_RADIUS, start + length) % _SLOTS_PER_WEEK] = True
+    return np.where(has_long_pause, np.tile(pauses, 7), np.tile(short_pauses, 7))
 
 
 def _compute_medians(values: Float64Array, day_slots: NDArray[np.intp]) -> Float64Array:

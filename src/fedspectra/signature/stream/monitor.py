@@ -215,10 +215,13 @@ class StreamMonitor:
         state, arrivals = self.state, self.state.arrivals
         time = arrivals.end if arrivals else state.clock.time
         if (calendar := state.profile.calendar) is None:
-            pause = 100 / state.plan.rows_per_slot
+            pauses = [100 / state.plan.rows_per_slot] * 2
         else:
-            pause = calendar.predict_pauses(np.full(2, time))[0]
-        pause = max(pause, state.schedule.predict_pause(time))
+            edges = np.full(2, time)
+            pauses = [calendar.predict_pauses(edges)[0], calendar.predict_weekly_pauses(edges)[0]]
+        max_pause, weekday_pause = (
+            _round_pause(max(each, state.schedule.predict_pause(time))) for each in pauses
+        )
         is_unusual_jump = has_usual_opening = False
         if arrivals and calendar and round_time(arrivals.jump) >= MIN_NIGHT_SECONDS:
             is_unusual_jump = calendar.is_unusual_gap(*arrivals.gap)
@@ -229,7 +232,8 @@ class StreamMonitor:
             clock_jump=round_time(arrivals.jump) if arrivals else 0,
             is_unusual_jump=is_unusual_jump,
             has_usual_opening=has_usual_opening,
-            max_pause=SLOT_SECONDS * 2 ** math.ceil(math.log2(pause)) if pause >= 1 else 0,
+            max_pause=max_pause,
+            weekday_pause=weekday_pause if weekday_pause < max_pause else None,
             has_baseline=len(state.history) >= MIN_HISTORY_SLOT_COUNT,
         )
 
@@ -332,6 +336,11 @@ class StreamMonitor:
         self.state.held_row_count, start = 0, float(scored.edges[0])
         self.state.schedule.record_delivery(start, start + SLOT_SECONDS * scored.rows.slots.count)
         return scored.create_intervals(graph.snapshot, incidents, weight)
+
+
+def _round_pause(slot_count: float) -> int:
+    """Return the seconds of `slot_count` slots, rounded up to a power of 2 of slots, or 0."""
+    return SLOT_SECONDS << math.ceil(math.log2(slot_count)) if slot_count >= 1 else 0
 
 
 def _is_short(scored: ScoredBatch) -> bool:

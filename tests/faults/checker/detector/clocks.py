@@ -73,11 +73,14 @@ class Clock:
                 "weight": max(min(pause, period) / 300, 1),
                 "start_time": interval["end_time"],
             }
-        routine = max(feed["max_pause"], self.longest_pause * (feed.get("latest_time") is None))
+        routine = feed["max_pause"] if feed.get("weekday_pause") is None else feed["weekday_pause"]
+        routine = max(routine, self.longest_pause * (feed.get("latest_time") is None))
         period *= 1 + self.early_count * (absence >= pause)
         if self.is_routine and routine < 14_400 <= absence:
             self.delivered_at = min(self.delivered_at + absence, now)
-            pause = now - self.delivered_at
+        elif 14_400 <= routine < absence and pause - absence < routine:
+            self.delivered_at = now - 2 * routine // 3
+        pause = now - self.delivered_at
         if self.read_time() is not None:
             lead = self.read_time() - self.delivered_at
             lead = lead if self.is_shifted and self.is_routine else min(lead, 0)
