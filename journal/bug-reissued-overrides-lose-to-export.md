@@ -8,7 +8,7 @@
   include the previous export for an hour. The list was then a copy.
 - **Fix.** A file that equals one replaced file except for its last row is not truncated.
 - **Cost.** One more comparison with each replaced file of that size.
-- **Open,** expected failures. An unchanged list has the files of a copy under a new name, and one that grows by over a third has those of a
+- **Open,** expected failures. In a later ingest than the export, an unchanged list has the files of a copy under a new name, and one that grows by over a third has those of a
   compaction with an unread part. Both keep their earlier position, or the second is refused. `labelled_at` decides them.
 - **Test.** `tests/graph/test_delivery_histories.py::test_reissued_overrides_with_one_more_row_win_over_the_export`, and for the open
   cases `test_unchanged_or_doubled_overrides_win_over_the_export`.

@@ -125,6 +125,27 @@ def test_reissued_overrides_with_one_more_row_win_over_the_export(bank, agreeing
             job.check_values()
 
 
+@pytest.mark.parametrize("table", ["labels", "accounts"])
+@pytest.mark.parametrize("shard_count", [1, 4])
+@pytest.mark.parametrize("review_size", [2, 15])
+@pytest.mark.parametrize("order", ["export first", "review first", "changed export first"])
+def test_review_survives_if_it_is_rewritten_with_its_export(
+    bank, table, shard_count, review_size, order
+):
+    job, review = Job(bank, table, 0), dict.fromkeys(range(review_size), 0)
+    paths = write_shards(job, "first", create_values(20), shard_count)
+    job.ingest_values()
+    paths.append(job.deliver_rows("review-1", review))
+    job.check_values()
+    values = create_values(21 if order == "changed export first" else 20)
+    deliveries = [("second", values, shard_count), ("review-2", review, 1)]
+    for delivery in deliveries[:: -1 if order == "review first" else 1]:
+        write_shards(job, *delivery)
+    delete_files(paths)
+    job.expected = values | review
+    job.check_values()
+
+
 def add_account_to_export(job, shard_count):
     """Replace an export of 70% of the table's rows by one with one more id, after a correction."""
     job.deliver_rows("history", dict.fromkeys(range(85, ACCOUNT_COUNT), 0))

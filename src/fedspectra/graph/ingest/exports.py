@@ -24,7 +24,6 @@ from fedspectra.graph.ingest.replacements import (
     MAJORITY_SHARE,
     UNIQUE_SHARE,
     classify_replacement,
-    select_replacing_rows,
 )
 from fedspectra.tables.delta_rewrites import find_rewritten_files
 
@@ -177,15 +176,15 @@ class _Comparison:
                     replaced.update(sources)
         if not renamed:
             return kinds
-        replaced_rows = self._saved.filter(_is_in("path_hash", replaced))
-        added = self._changed_rows.filter(_is_in("path_hash", renamed))
-        added = select_replacing_rows(added, replaced_rows)
-        replacement = classify_replacement(added, replaced_rows, self._rows, self._saved)
-        for file in added["path_hash"].unique():
-            if replacement == "compaction":
-                kinds[file] = "copy"
-            elif replacement == "export" and kinds[file] != "undecided":
-                kinds[file] = "export"
+        overrides = classify_replacement(
+            self._changed_rows.filter(_is_in("path_hash", renamed)),
+            self._saved.filter(_is_in("path_hash", replaced)),
+            self._rows,
+            self._saved,
+        )
+        for file, kind in overrides.items():
+            if kind == "copy" or kinds[file] != "undecided":
+                kinds[file] = kind
         return kinds
 
     def _classify_file(self, file: int, sources: list[int], namesakes: frozenset[int]) -> _Kind:

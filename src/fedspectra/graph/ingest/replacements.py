@@ -18,8 +18,36 @@ _MAX_EXPORT_SECONDS = 3600
 _MIN_PART_INTERVAL_SECONDS = 60
 """Files that are written within a shorter time are shards rather than successive parts."""
 
+_Kind = Literal["export", "copy"]
 
-def select_replacing_rows(added: pl.DataFrame, replaced: pl.DataFrame) -> pl.DataFrame:
+
+def classify_replacement(
+    added: pl.DataFrame, replaced: pl.DataFrame, rows: pl.DataFrame, earlier: pl.DataFrame
+) -> dict[int, _Kind]:
+    """Return the kind of the files of `added` by `path_hash`, except where only peers can tell.
+
+    Args:
+        added: The rows of the new files, a subset of the table's present `rows`.
+        replaced: The rows of the files that they replace, a subset of the saved `earlier` rows.
+    """
+    shards, deleted = _select_replacing_rows(added, replaced), _select_last_deleted(replaced)
+    sources = _remove_repeated_files(deleted)
+    if sources.is_empty() or shards.is_empty():
+        return {}
+    others = added.join(shards, "path_hash", "anti")
+    reviews = deleted.join(sources, "path_hash", "anti")
+    is_unchanged = shards.join(sources, "row_hash", "anti").is_empty()
+    if is_unchanged and 2 * len(reviews.join(others, "row_hash", "semi")) > len(reviews):
+        return dict.fromkeys(shards["path_hash"].unique(), "copy")  # The reviews are copied too.
+    kind = _classify_shards(shards, sources, replaced, rows, earlier)
+    files = [*shards["path_hash"].unique()]
+    if kind == "export":  # A file that follows an export cannot keep a position before it.
+        later = others.filter(pl.col("modified_ns") >= shards["modified_ns"].min())
+        files.extend(later.join(shards, "id_hash", "semi")["path_hash"].unique())
+    return dict.fromkeys(files, kind) if kind else {}
+
+
+def _select_replacing_rows(added: pl.DataFrame, replaced: pl.DataFrame) -> pl.DataFrame:
     """Return the rows of `added` without the files that only arrive beside the replacement.
 
     Such a file, as a new review, has no id of the last-deleted files of `replaced`, or mostly those
@@ -33,18 +61,14 @@ def select_replacing_rows(added: pl.DataFrame, replaced: pl.DataFrame) -> pl.Dat
     return rows if is_unique and 2 * len(rows) > len(added) else rows.clear()
 
 
-def classify_replacement(
-    added: pl.DataFrame, replaced: pl.DataFrame, rows: pl.DataFrame, earlier: pl.DataFrame
-) -> Literal["export", "compaction"] | None:
-    """Return what the files of `added` are together, or None if only each file's peers can tell.
-
-    Args:
-        added: The result of `select_replacing_rows`, a subset of the table's present `rows`.
-        replaced: The rows of the files that they replace, a subset of the saved `earlier` rows.
-    """
-    sources = _remove_repeated_files(_select_last_deleted(replaced))
-    if sources.is_empty() or added.is_empty():
-        return None
+def _classify_shards(
+    added: pl.DataFrame,
+    sources: pl.DataFrame,
+    replaced: pl.DataFrame,
+    rows: pl.DataFrame,
+    earlier: pl.DataFrame,
+) -> _Kind | None:
+    """Return what the files of `added` are together, given the `sources` among `replaced`."""
     new_rows = added.join(replaced, "row_hash", "anti")
     # A compaction that includes a correction which no ingest has read also has the earlier row.
     lost_rows = sources.join(added, "row_hash", "anti")
@@ -54,9 +78,9 @@ def classify_replacement(
     source_count = sources["path_hash"].n_unique()
     if added["path_hash"].n_unique() < source_count:
         is_incremental = duration > _MAX_EXPORT_SECONDS or _has_only_alerts(added, rows)
-        return "compaction" if is_incremental else None
+        return "copy" if is_incremental else None
     if duration > _MAX_EXPORT_SECONDS:
-        return "compaction" if _has_only_alerts(added, rows) else None
+        return "copy" if _has_only_alerts(added, rows) else None
     has_most_rows = 2 * len(added) > len(rows)
     if new_rows.is_empty():
         return "export" if has_most_rows and len(added) == len(sources) else None
