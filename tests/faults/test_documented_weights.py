@@ -8,7 +8,7 @@ import pytest
 from benchmarks.detection.generators.economy import Settings
 from fedspectra import weighting
 from fedspectra.detection.statistics import SOURCES, STATISTICS
-from fedspectra.protocol.evidence import Evidence, FeedStatus, Interval, Score
+from fedspectra.protocol.evidence import Evidence, FeedStatus, HourRange, Interval, Score
 from tests.faults.checker.audit import compare_fields
 from tests.faults.checker.detector.specification import MULTIPLES
 from tests.faults.checker.weights import WeightModel
@@ -94,7 +94,7 @@ def test_documentation_gives_the_kind_of_lost_pairs():
     assert list(find_mismatches(manifests)) == []
 
 
-def create_stream_manifests(seed, states=None) -> Iterator[dict]:
+def create_stream_manifests(seed, states=None, closed_hours=()) -> Iterator[dict]:
     """Banks with bursts of every statistic, pauses, clock jumps, repeats and account faults.
 
     `states` receives each version's detector state, by digest.
@@ -109,6 +109,8 @@ def create_stream_manifests(seed, states=None) -> Iterator[dict]:
             if step == 0 or random.random() < 0.04:
                 phases[each.client_id] = random.random()
             contribution = add_stream_evidence(each, Random(phases[each.client_id]), random, logs)
+            feed = msgspec.structs.replace(contribution.feed, closed_hours=closed_hours)
+            contribution = msgspec.structs.replace(contribution, feed=feed)
             contributions += [contribution] * (random.random() < 0.9)
         accepted = [random.choice(consortium.client_ids)] * (step % 17 == 16)
         revoked = [consortium.client_ids[step % 8]] * (step > 60 and step % 7 == 0)
@@ -174,6 +176,17 @@ def test_suspicions_are_recomputed_from_the_first_state_after_earlier_rules(seed
     assert list(find_mismatches(manifests, states)) == []
     manifests[-1]["contributors"][0]["suspicion"] += 1
     assert any("suspicion" in each for each in find_mismatches(manifests, states))
+
+
+@pytest.mark.parametrize("ranges", [[(0, 3), (12, 16), (15, 17), (160, 168)], [(0, 168)]])
+def test_documentation_gives_the_weights_of_banks_with_closed_hours(ranges):
+    closed_hours = tuple(HourRange(*each) for each in ranges)
+    manifests = list(create_stream_manifests(0, closed_hours=closed_hours))
+    assert list(find_mismatches(manifests)) == []
+    for manifest in manifests:
+        for entry in manifest["contributors"]:
+            del entry["feed"]["closed_hours"]
+    assert any("trust" in each for each in find_mismatches(manifests))
 
 
 def test_omitting_any_term_of_the_threshold_is_a_mismatch(monkeypatch):

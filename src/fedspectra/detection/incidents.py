@@ -1,10 +1,11 @@
 """From findings to incidents: when one opens, what it is called, and when it closes."""
 
-from collections.abc import Sequence
+from collections.abc import Sequence, Set
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from fedspectra.protocol.evidence import EPOCH_HOUR_OF_WEEK, HOURS_PER_WEEK, HourRange
 from fedspectra.protocol.incident import Incident
 from fedspectra.protocol.signature import FaultKind
 
@@ -53,16 +54,23 @@ def get_open_incident(incidents: Sequence[Incident]) -> Incident | None:
 
 
 def compute_faulty_share(
-    incidents: Sequence[Incident], start_time: float, end_time: float
+    incidents: Sequence[Incident],
+    start_time: float,
+    end_time: float,
+    closed_hours: Sequence[HourRange] = (),
 ) -> float:
-    """Return the share of the rows from `start_time` to `end_time` that `incidents` affected."""
+    """Return the share of the rows from `start_time` to `end_time` that `incidents` affected.
+
+    The rows are taken to be spread evenly over the time outside `closed_hours`.
+    """
+    hours = {hour for each in closed_hours for hour in range(each.start, each.stop)}
     faulty_seconds = 0.0
     for incident in incidents:
         # The rows of a pause either arrive late, or make the incident a drop.
         if incident.started_at and not incident.is_accepted and incident.kind != "stale":
-            duration = (incident.ended_at or end_time) - max(incident.started_at, start_time)
-            faulty_seconds += incident.rate * max(duration, 0)
-    return faulty_seconds / max(end_time - start_time, 1)
+            period = max(incident.started_at, start_time), incident.ended_at or end_time
+            faulty_seconds += incident.rate * _count_open_seconds(*period, hours)
+    return faulty_seconds / max(_count_open_seconds(start_time, end_time, hours), 1)
 
 
 def update_incidents(
@@ -173,6 +181,20 @@ def reopen_revoked_drop(incidents: Sequence[Incident], data_time: int) -> Sequen
     if not last or last.kind != "drop" or last.is_accepted or not _is_continued_at(last, data_time):
         return incidents
     return (*incidents[:-1], replace(last, closed_version=None, ended_at=None, is_revoked=False))
+
+
+def _count_open_seconds(start_time: float, end_time: float, closed_hours: Set[int]) -> float:
+    """Return the seconds from `start_time` to `end_time` outside the weekly `closed_hours`."""
+
+    def count_closed_seconds(time: float) -> float:
+        """Return the closed seconds from the Monday before Unix time 0 to `time`."""
+        week_count, seconds = divmod(time + 3600 * EPOCH_HOUR_OF_WEEK, 3600 * HOURS_PER_WEEK)
+        return sum(
+            3600 * week_count + min(max(seconds - 3600 * hour, 0), 3600) for hour in closed_hours
+        )
+
+    closed_seconds = count_closed_seconds(end_time) - count_closed_seconds(start_time)
+    return max(end_time - start_time - closed_seconds, 0)
 
 
 def _is_revoked_without_onset(incident: Incident) -> bool:

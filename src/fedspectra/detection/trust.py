@@ -46,7 +46,9 @@ def compute_trust(
                 )
                 for each in incidents
             ]
-            share = compute_faulty_share(incidents, feed.window_start, bank.data_time)
+            share = compute_faulty_share(
+                incidents, feed.window_start, bank.data_time, feed.closed_hours
+            )
         trust = max(1 - share / DISTRUSTED_SHARE, policy.flagged_trust)
         max_trust = min((finding.trust for finding in findings), default=1.0)
     repaired_share = 1 - min(max(unrepaired_share, 0.0), 1.0)

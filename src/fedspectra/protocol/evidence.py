@@ -9,6 +9,9 @@ from fedspectra.protocol.base import Message
 SLOT_SECONDS = 300
 """The unit of accumulation, in the data's own time."""
 SLOTS_PER_DAY = 86_400 // SLOT_SECONDS
+HOURS_PER_WEEK = 168
+EPOCH_HOUR_OF_WEEK = 72
+"""The hours from Monday 00:00 to Unix time 0, which is a Thursday."""
 MAX_CORRECTION_COUNT = 64
 MAX_INTERVAL_COUNT = 24
 MAX_DATA_TIME = 10**12
@@ -75,6 +78,13 @@ class Correction(Message, frozen=True, array_like=True):
     """The share of its faulty rows that is left."""
 
 
+class HourRange(Message, frozen=True, array_like=True):
+    """The hours `start:stop` of each week, from Monday 00:00 on the clock of the timestamps."""
+
+    start: Annotated[int, Meta(ge=0, le=HOURS_PER_WEEK)]
+    stop: Annotated[int, Meta(ge=0, le=HOURS_PER_WEEK)]
+
+
 class FeedStatus(Message, frozen=True, kw_only=True, omit_defaults=True):
     """The extent and the schedule of a stream of part files, at one graph version."""
 
@@ -96,3 +106,5 @@ class FeedStatus(Message, frozen=True, kw_only=True, omit_defaults=True):
     has_baseline: bool = True
     """False while the history is too short for the statistics that need a baseline."""
     corrections: Annotated[tuple[Correction, ...], Meta(max_length=MAX_CORRECTION_COUNT)] = ()
+    closed_hours: Annotated[tuple[HourRange, ...], Meta(max_length=HOURS_PER_WEEK // 2)] = ()
+    """The hours in which the bank has no rows. They do not count for the faulty share."""

@@ -51,6 +51,7 @@ class Feed(Schema):
     weekday_pause: int | None = None
     has_baseline: bool = True
     corrections: Annotated[tuple[tuple[int, int, float], ...], Meta(max_length=16)] = ()
+    closed_hours: Annotated[tuple[tuple[int, int], ...], Meta(max_length=84)] = ()
 
 
 class Report(Schema):

@@ -112,14 +112,12 @@ def test_weekend_is_routine_only_from_friday_to_monday(tmp_path):
     assert hours == pytest.approx([16] * 4 + [64] * 3, abs=0.5)
 
 
-@mark_open_bug("Within 90 minutes of the closed hours, the usual rows count as a surge")
 def test_scaled_amounts_in_the_last_hour_before_the_closing_time_are_flagged(tmp_path):
     bank = create_bank(tmp_path)
     bank.run_steps(CLOSING_STEP - 12)
     assert bank.run_steps(12, "amount_scale")[-1].flagged
 
 
-@mark_open_bug("The faulty share is one of time, which includes the closed hours")
 def test_night_after_a_fault_does_not_count_as_faulty_rows(tmp_path):
     bank = create_weekday_bank(tmp_path)
     bank.run_steps(CLOSING_STEP - 6)

@@ -235,6 +235,7 @@ class StreamMonitor:
             max_pause=max_pause,
             weekday_pause=weekday_pause if weekday_pause < max_pause else None,
             has_baseline=len(state.history) >= MIN_HISTORY_SLOT_COUNT,
+            closed_hours=state.profile.closed_hours.list_ranges(),
         )
 
     def _find_later_rows(self, graph: Graph, stop: int) -> UnscoredRows:

@@ -15,6 +15,7 @@ from fedspectra.signature.stream.amounts import (
     measure_amounts,
 )
 from fedspectra.signature.stream.calendar import Calendar
+from fedspectra.signature.stream.closed_hours import ClosedHours
 from fedspectra.signature.stream.directions import (
     count_directions,
     lacks_direction,
@@ -39,7 +40,9 @@ from fedspectra.signature.stream.silence import (
 )
 from fedspectra.signature.stream.surges import (
     add_surge_variance,
+    compute_pair_surges,
     compute_surges,
+    predict_base_counts,
     track_usual_counts,
 )
 from fedspectra.signature.stream.thinning import Thinning, tabulate_slots
@@ -76,6 +79,7 @@ class Profile(msgspec.Struct, kw_only=True):
     """Whether the window had at least a slot's worth of rows that were written future-dated."""
     batch_hours: tuple[int, ...] = ()
     """Of `find_batch_hours`. Future-dated rows at these hours are not tested for new pairs."""
+    closed_hours: ClosedHours = ClosedHours()
 
     @classmethod
     def fit(
@@ -114,6 +118,9 @@ class Profile(msgspec.Struct, kw_only=True):
             time_gaps=TimeGaps(np.empty(0)),
             thinning=Thinning(),
             lacks_direction=lacks_direction(history),
+            closed_hours=(
+                ClosedHours() if is_date_only else ClosedHours.fit(history, is_healthy_slot)
+            ),
         )
 
     def measure_rows(
@@ -134,6 +141,7 @@ class Profile(msgspec.Struct, kw_only=True):
             is_healthy = np.zeros(rows.slots.count, np.bool_)
         elif incident and incident.started_at:
             is_in_incident &= rows.slots.edges[1:] > incident.started_at
+        self.closed_hours = self.closed_hours.remove_open_hours(rows.times)
         moments, exposure = _measure_exposure(
             rows, self.calendar, self.median_row_count, self.volume_state
         )
@@ -146,7 +154,8 @@ class Profile(msgspec.Struct, kw_only=True):
         if self.calendar is None:
             exposure = np.where(surges > 0, np.minimum(exposure, usual_counts), exposure)
         moments |= measure_duplicates(rows, surges)
-        moments |= self.novelty.measure_rows(rows, strata, surges)
+        pair_surges = compute_pair_surges(surges, self.calendar, rows.slots.edges)
+        moments |= self.novelty.measure_rows(rows, strata, pair_surges)
         moments |= measure_roles(rows, self.panel, keys, slices, strata)
         directions = [count_directions(rows, stratum) for stratum in strata]
         exposures = measure_exposures(directions[0], self.direction_shares, exposure)
@@ -166,7 +175,7 @@ class Profile(msgspec.Struct, kw_only=True):
             if self.calendar is not None:
                 edges = rows.slots.edges
                 min_counts = (
-                    self.calendar.predict_lowest_counts(edges) * np.diff(edges) / SLOT_SECONDS
+                    predict_base_counts(self.calendar, edges) * np.diff(edges) / SLOT_SECONDS
                 )
                 error_factors = compute_surge_factors(rows, self.amount_quantiles, min_counts)
             moments["scaled_amounts"] = add_surge_variance(amounts, surges, error_factors)
@@ -191,7 +200,8 @@ class Profile(msgspec.Struct, kw_only=True):
             is_tested = ~np.isin(compute_hours_of_day(future.transfers.timestamp), self.batch_hours)
             is_small, is_large = self.novelty.split_strata(future)
             strata = is_small & is_tested, is_large & is_tested
-            moments |= self.novelty.measure_rows(future, strata, surges)
+            pair_surges = compute_pair_surges(surges, self.calendar, rows.slots.edges[[0, -1]])
+            moments |= self.novelty.measure_rows(future, strata, pair_surges)
         return moments
 
     def forget_gaps(self) -> None:
@@ -209,8 +219,8 @@ class Profile(msgspec.Struct, kw_only=True):
         if self.calendar is None:
             return track_usual_counts(counts, self.median_row_count, self.volume_state[:2])
         # A batch that is long enough to be in the calendar is still a surge.
-        lowest_counts = self.calendar.predict_lowest_counts(edges)
-        return np.minimum(self.calendar.predict_row_counts(edges), 2.5 * lowest_counts)
+        base_counts = predict_base_counts(self.calendar, edges)
+        return np.minimum(self.calendar.predict_row_counts(edges), 2.5 * base_counts)
 
 
 def _measure_exposure(

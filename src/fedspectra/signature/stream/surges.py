@@ -1,20 +1,56 @@
 """Slots with far more rows than usual, in which business can change the mix of payments."""
 
 import numpy as np
+from msgspec.structs import replace
 
 from fedspectra.arrays import Float64Array
+from fedspectra.protocol.evidence import SLOTS_PER_DAY
+from fedspectra.signature.stream.calendar import Calendar
 from fedspectra.signature.stream.moments import Moments
 
 _SURGE_MULTIPLE = 1.8
 _LEVEL_UPDATE_RATE = 0.3
 _MAX_SURGE_SLOT_COUNT = 36
 """A jump in volume that lasts longer is the new level."""
+_NEIGHBOR_OFFSETS = np.arange(_MAX_SURGE_SLOT_COUNT + 1) - _MAX_SURGE_SLOT_COUNT // 2
+_NEIGHBOR_SLOTS = (_NEIGHBOR_OFFSETS[:, None] + np.arange(SLOTS_PER_DAY)) % SLOTS_PER_DAY
+"""`[offset, slot]`: the slots of the day within 90 minutes of each slot."""
+_MAX_CLOSED_SHARE = 0.1
+"""Slots with less than this share of the adjacent sustained row count are closed hours."""
+_MIN_PAIR_SURGE = 0.125
+"""The surge that the tests of pairs assume within 90 minutes of closed hours."""
 
 
 def compute_surges(counts: Float64Array, usual_counts: Float64Array) -> Float64Array:
     """Return each slot's relative excess of `counts` over a multiple of `usual_counts`."""
     surges: Float64Array = np.maximum(counts / (_SURGE_MULTIPLE * (usual_counts + 3)) - 1, 0)
     return surges
+
+
+def predict_base_counts(calendar: Calendar, edges: Float64Array) -> Float64Array:
+    """Return the row count without long batches for each slot between `edges`.
+
+    It is the lowest count of `calendar` within 90 minutes. Beside closed hours, it is the highest
+    count that is sustained for over `_MAX_SURGE_SLOT_COUNT` slots that include the slot.
+    """
+    lowest = calendar.row_counts.take(_NEIGHBOR_SLOTS, axis=1).min(axis=1)
+    sustained = lowest.take(_NEIGHBOR_SLOTS, axis=1).max(axis=1)
+    row_counts = np.where(lowest < _MAX_CLOSED_SHARE * sustained, sustained, lowest)
+    return replace(calendar, row_counts=row_counts).predict_row_counts(edges)
+
+
+def compute_pair_surges(
+    surges: Float64Array, calendar: Calendar | None, edges: Float64Array
+) -> Float64Array:
+    """Return `surges` for the tests of pairs: at least `_MIN_PAIR_SURGE` beside closed hours.
+
+    The first and last payments of a business day have their own mix, so only a high rate counts.
+    """
+    if calendar is None:
+        return surges
+    is_adjacent = calendar.predict_lowest_counts(edges) < predict_base_counts(calendar, edges)
+    pair_surges: Float64Array = np.maximum(surges, _MIN_PAIR_SURGE * is_adjacent)
+    return pair_surges
 
 
 def track_usual_counts(

@@ -266,6 +266,16 @@ def _compute_unrepaired_share(bank: Bank, entry: dict, reference: Reference, fac
     return not bank.window.kind or reference.compute_levels([repaired], factor)[0].max() >= 0.7
 
 
+def _count_open_seconds(start: int, end: int, feed: dict) -> int:
+    """Return the seconds from `start` to `end` that are not in the `closed_hours` of `feed`."""
+    seconds = max(end - start, 0)
+    if ranges := feed.get("closed_hours"):
+        for hour in range(start // 3600, end // 3600 + 1):
+            if any(first <= (hour + 72) % 168 < stop for first, stop in ranges):
+                seconds -= max(min(end, 3600 * hour + 3600) - max(start, 3600 * hour), 0)
+    return seconds
+
+
 def _compute_trust(bank: Bank, entry: dict, findings: list, unrepaired, settings: dict) -> float:
     faulty_share = 0
     feed = entry.get("feed") or (
@@ -273,20 +283,22 @@ def _compute_trust(bank: Bank, entry: dict, findings: list, unrepaired, settings
     )
     start = feed["window_start"] if feed else None
     if None not in (start, bank.data_time) and bank.data_time > start:
+        open_seconds = max(_count_open_seconds(start, bank.data_time, feed), 1)
         for each in bank.incidents:
             if each.ended_at is not None and not each.is_accepted and each.kind != "stale":
-                seconds = max(each.ended_at - max(each.started_at or each.ended_at, start), 0)
+                first = max(each.started_at or each.ended_at, start)
+                seconds = _count_open_seconds(first, each.ended_at, feed)
                 rest = (each.ended_at - (each.started_at or 0)) % 86_400
                 is_dated = each.started_at and (rest == 0 or feed.get("latest_time") is None)
                 if is_dated and each.opened_version in bank.faulty_slot_counts:
                     onset = each.started_at + rest
                     span, window = each.ended_at + 86_400 - onset, bank.data_time - start
                     faulty = max(300 * bank.faulty_slot_counts[each.opened_version], span - 172_800)
-                    seconds = max(each.ended_at + 86_400 - max(onset, start), 0)
+                    seconds = _count_open_seconds(max(onset, start), each.ended_at + 86_400, feed)
                     seconds *= min(faulty / span, 1) * window / (window + 86_400)
                 shares = {(a, b): share for a, b, share in feed.get("corrections", ())}
                 seconds *= shares.get((each.started_at, each.ended_at), 1)
-                faulty_share += each.rate * seconds / (bank.data_time - start)
+                faulty_share += each.rate * seconds / open_seconds
     trust = max(0 if bank.is_flagged else 1 - 10 * faulty_share, settings["flagged_trust"])
     trust += (1 - float(unrepaired)) * max(settings["repaired_trust"] - trust, 0)
     return trust if bank.is_flagged else min(trust, *(each.trust for each in findings))
