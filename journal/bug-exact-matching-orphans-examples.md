@@ -20,6 +20,8 @@
   matching, `client/loose_keys.py` reads the ids of each new accounts or labels file, and stores the aliases of the marked keys.
 - **Found in review.** A first version missed the correction after a kill between the ingest and that step, and in a part whose labels are
   ambiguous alone, such as only `F`. The step now precedes each snapshot's examples, and reads no label.
+- **Found by a model testing this fix** (`bank14/erase_misses_loose_examples_before_first_start`). `erase` before the first ingest found no
+  mark, and deleted nothing. It now marks the keys too, and also deletes a label that the last, still loose, snapshot lists.
 - **Rejected.** Storing the loose key of each row of the labels table: every bank with text ids would pay for that.
 - **Cost.** Such a bank reads the ids of those files a second time, also after each start, until its last marked example has expired.
   If `7` was deleted under 0.2, a later `007` takes its examples: that release had not recorded which of the two it had read.

@@ -275,6 +275,20 @@ def test_loose_examples_of_release_0_2_are_corrected_by_a_part_that_is_ambiguous
     assert np.count_nonzero(bank.load_examples().log.entries["label"]) == FRAUD_COUNT - 6
 
 
+def test_erase_reaches_the_loose_examples_of_release_0_2_before_the_first_ingest(bank, monkeypatch):
+    exact_config = bank.config_path.read_text()
+    store_loose_state_of_release_0_2(bank, monkeypatch)
+    bank.config_path.write_text(exact_config)
+    keys = bank.compute_keys(range(3, 9), is_loose=True)
+    assert bank.load_examples().find_stored_keys(keys).all()
+
+    ids = [bank.prefix + each for each in list_ids(range(3, 9))]
+    result = CliRunner().invoke(app, ["erase", str(bank.config_path), *ids])
+
+    assert "No label or example" not in result.output
+    assert not bank.load_examples().find_stored_keys(keys).any()
+
+
 @pytest.mark.xfail(
     reason="exact_matching_orphans_examples: only the graph store of 0.2 recorded id_matching",
     raises=AssertionError,

@@ -19,6 +19,8 @@ def erase_accounts(
     from fedspectra.client.account_keys import compute_erased_keys, compute_requested_keys
     from fedspectra.client.config import load_client_config
     from fedspectra.client.examples import open_example_store
+    from fedspectra.client.loose_keys import LooseKeyResolver
+    from fedspectra.client.scored_graphs import open_latest_snapshot
     from fedspectra.learning.examples import Examples
     from fedspectra.system.locks import keep_state_owner
 
@@ -30,7 +32,10 @@ def erase_accounts(
     keys = requested["key"].to_numpy()
     _, loose_keys = compute_requested_keys(ids, replace(client_config.source, id_matching="loose"))
     with keep_state_owner(client_config.state_directory, client_config.kit_directory):
-        stored = store.load_examples() or Examples()
+        if (stored := store.load_examples() or Examples()).origin is None:  # As of release 0.2.
+            snapshot = open_latest_snapshot(client_config.state_directory)
+            LooseKeyResolver(store).mark_keys_as_loose(snapshot)
+            stored = store.load_examples() or Examples()
         count = store.erase_accounts(keys, loose_keys)
     is_found = ids.is_in(requested["account_id"].filter(stored.find_stored_keys(keys)).implode())
     if stored.origin and stored.origin.loose_at:

@@ -15,6 +15,7 @@ import polars as pl
 from fedspectra.arrays import UInt64Array
 from fedspectra.client.account_keys import compute_requested_keys
 from fedspectra.graph.key_aliases import create_aliases
+from fedspectra.graph.version import Graph
 from fedspectra.learning.examples import Examples, ExampleStore
 from fedspectra.learning.examples.history import Origin
 from fedspectra.learning.examples.migration import list_account_keys
@@ -32,8 +33,10 @@ class LooseKeyResolver:
         self._read_parts: set[Part] = set()
         self._is_complete = False
 
-    def mark_keys_as_loose(self) -> None:
-        """Record that the examples are of loose snapshots, if release 0.2 wrote them last."""
+    def mark_keys_as_loose(self, snapshot: Graph | None) -> None:
+        """Mark the stored keys if the latest `snapshot` is a loose one of release 0.2."""
+        if not (snapshot and snapshot.is_outdated and snapshot.has_loose_ids):
+            return
 
         def mark_keys(stored: Examples | None) -> Examples:
             if stored is None or stored.origin:

@@ -67,6 +67,17 @@ class _Record(Message, frozen=True, kw_only=True):
     """The digest of the file with an empty `checksum`. Format version 1 has none."""
 
 
+def open_latest_snapshot(state_directory: Path) -> Graph | None:
+    """Return the latest snapshot, or None if the graph store is absent, empty or damaged."""
+    if not (directory := state_directory / _STORE_NAME).is_dir():
+        return None
+    try:
+        return GraphStore(directory).get_latest()
+    except StorageError as error:
+        logger.warning("Continuing without the graph store: %s", error)
+        return None
+
+
 class ScoredGraphs:
     """Builds graph versions, scores them, and publishes each with its scores in one step.
 
@@ -170,8 +181,7 @@ class ScoredGraphs:
         stored = self.store.get_latest()
         if stored and not stored.is_outdated and stored.account_count >= MIN_ACCOUNT_COUNT:
             self._publish_snapshot(stored, source, model_version)
-        if stored and stored.is_outdated and stored.has_loose_ids:
-            self._derived_stores.loose_keys.mark_keys_as_loose()
+        self._derived_stores.loose_keys.mark_keys_as_loose(stored)
         source = replace(source, features=model_version.policy.model.feature_names)
         if (latest := self.store.ingest(source) or stored) is None:
             raise InputError(f"{source.accounts} and {source.transfers} have no complete file yet.")

@@ -124,8 +124,10 @@ class Examples:
             )
             is_loose = each.examples["source_time"] <= loose_at
             segments.append(each.remove_examples(is_erased | (is_loose & is_loose_erased)))
-        # Under exact matching, a listed label with a loose key is that of another account.
-        is_erased = np.isin(entries["key"], loose_keys) & ~entries["is_listed"]
+        is_erased = np.isin(entries["key"], loose_keys)
+        if self.origin and loose_at < self.origin.recorded_at:
+            # In an exact snapshot, a listed label with a loose key is that of another account.
+            is_erased &= ~entries["is_listed"]
         entries = entries[~(is_erased | np.isin(entries["key"], keys))]
         return replace(
             self,
