@@ -7,7 +7,10 @@ K30, found by a model reasoning about restores. **Partly fixed.**
 - **Cause.** Only the data directories recorded a revocation.
 - **Fix.** Any one surviving data directory keeps every revocation of a bank or observer, also without its `etcd/`, and no later backup can
   drop one. Each replica also saves their audit records in its kit, which `restore` and every start read. It records the
-  signed configuration there too, which only `restore --backup` reads, because the start rule depends on a replica's saved configuration.
+  signed configuration there too, which `restore` adopts, and each replica once it has caught up. That equals its delivery by a bank; an earlier
+  adoption would change the input of the start rule.
+- **`core13/restore_revives_recorded_key`,** found by a model testing that fix. Only `restore --backup` read the recorded configuration, so a
+  restore from an old copy of a data directory, or on a replica that had missed the replacement, revived the key.
 - **No fix is possible** if the kits are read-only, or lost too. Take two histories with the same backup. In one the operator revokes a
   bank before the disks are lost, and in the other not. The kits and the backup, which are all that a
   restore reads, are the same in both. Refusing the bank in the first would refuse it in the second, where it

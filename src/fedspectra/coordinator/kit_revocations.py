@@ -1,8 +1,8 @@
 """The record of revocations in a replica's kit, which outlasts the data directory.
 
 `revocations/` has the audit record of each one: `DIGEST.BANK_ID` for a bank's key, and
-`observer.NAME` for an observer. Its `configuration.json` has the replaced keys. Only `restore`
-reads that file, so a replica with an empty disk starts as it would without it.
+`observer.NAME` for an observer. Its `configuration.json` has the replaced keys. A replica
+adopts that file only once it has caught up, so its etcd member starts as it would without it.
 """
 
 import contextlib

@@ -17,6 +17,7 @@ from fedspectra.coordinator.etcd.member import EtcdMember
 from fedspectra.coordinator.health import HealthMonitor, Heartbeat
 from fedspectra.coordinator.incidents.log import IncidentLog
 from fedspectra.coordinator.kit_check import check_kit_replicas
+from fedspectra.coordinator.kit_revocations import read_recorded_configuration
 from fedspectra.coordinator.load.leadership import transfer_leadership_while_slow
 from fedspectra.coordinator.load.links import LoadReport
 from fedspectra.coordinator.load.monitor import LoadMonitor
@@ -145,6 +146,9 @@ class Replica:
                 with contextlib.suppress(TimeoutError):
                     async with asyncio.timeout(_ENTRY_LOAD_TIMEOUT):
                         await self.chain.entries_extended.wait_until(self._has_all_entries)
+                # An earlier release may be unable to run beside the recorded configuration.
+                if self.state.is_upgraded and (signed := read_recorded_configuration(self.config)):
+                    self.config.configuration.adopt_record(signed)
                 self.is_caught_up = True
                 logger.info("%s is ready at version %d", self.config.name, self.state.version)
                 tasks.create_task(self.acceptor.run())

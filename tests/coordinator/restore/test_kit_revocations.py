@@ -5,10 +5,12 @@ import shutil
 import pytest
 
 from fedspectra.coordinator.kit_revocations import read_recorded_configuration, record_configuration
+from fedspectra.coordinator.restore import restore_replica
 from fedspectra.operator import keys
 from fedspectra.pki import layout
 from fedspectra.protocol.configuration import CONFIGURATION_FILE
 from fedspectra.protocol.wire import RejectedError
+from fedspectra.transport.configuration import ConfigurationStore
 from tests.coordinator.cluster import run_cluster
 from tests.coordinator.restore.steps import (
     back_up,
@@ -100,19 +102,26 @@ async def test_revocation_in_a_kit_and_a_data_directory_is_audited_once(tmp_path
 
 async def replace_operator_key(cluster):
     """Return the new signed configuration, once the first replica has recorded it."""
-    await keys.replace_operator_key(cluster.get_kit_directory("operator"), TIMEOUT)
-    config = cluster.replicas[0].config
-    await wait_until(lambda: read_recorded_configuration(config) == config.configuration.signed)
-    return config.configuration.signed
+    await keys.replace_operator_key(kit_directory := cluster.get_kit_directory("operator"), TIMEOUT)
+    signed, config = ConfigurationStore(kit_directory).signed, cluster.replicas[0].config
+    await wait_until(lambda: read_recorded_configuration(config) == signed)
+    return signed
 
 
-async def test_replaced_operator_key_is_refused_before_any_party_connects(tmp_path):
+@pytest.mark.parametrize("backup_name", ["backup", None])
+async def test_replaced_operator_key_is_refused_before_any_party_connects(tmp_path, backup_name):
     async with run_cluster(tmp_path, BANKS) as cluster:
         await back_up(cluster)
         shutil.copytree(cluster.get_kit_directory("operator"), cluster.get_kit_directory("leaked"))
+        await cluster.stop_replicas(0)
+        ignore = shutil.ignore_patterns("client.sock*")
+        shutil.copytree(cluster.get_data_directory(0), tmp_path / "snapshot", ignore=ignore)
+        await cluster.start_replicas(0)
         await replace_operator_key(cluster)
         await lose_data_directories(cluster)
-        await restore_cluster(cluster, None, "backup")
+        if backup_name is None:
+            (tmp_path / "snapshot").rename(cluster.get_data_directory(0))
+        await restore_cluster(cluster, None, backup_name)
         assert (await cluster.request_replica(0, "leaked", "GET", "/v1/audit")).status == 403
         assert (await cluster.request_replica(0, "operator", "GET", "/v1/audit")).status == 200
 
@@ -141,3 +150,16 @@ async def test_kit_that_cannot_be_written_stops_no_replica(tmp_path, caplog):
         await cluster.start_replicas(0)
         await cluster.run_round(0, "a")
     assert "cannot record the revocations in the kit" in caplog.text
+
+
+async def test_key_replacement_that_the_restored_replica_missed_stays_in_effect(tmp_path):
+    async with run_cluster(tmp_path, BANKS, replica_count=3) as cluster:
+        await back_up(cluster)
+        shutil.copytree(cluster.get_kit_directory("operator"), cluster.get_kit_directory("leaked"))
+        signed, config = await replace_operator_key(cluster), cluster.replicas[1].config
+        await wait_until(lambda: read_recorded_configuration(config) == signed)
+        await stop_cluster(cluster, 0, 1, 2, keeps_kit_revocations=True)
+        shutil.rmtree(get_revocation_directory(cluster, 1), ignore_errors=True)
+        await restore_replica(cluster.load_config(1), None, tmp_path / "backup")
+        await cluster.start_replicas(0, 1, 2)
+        assert (await cluster.request_replica(0, "leaked", "GET", "/v1/audit")).status == 403

@@ -94,6 +94,8 @@ async def restore_replica(
     """
     backup = _load_backup(config, backup_path) if backup_path else None
     backup_directory = locate_backup_file(backup_path).parent if backup_path else None
+    if recorded := read_recorded_configuration(config):
+        config.configuration.adopt_record(recorded)
     await check_replicas_are_stopped(config, discard_later_data)
     async with open_member_storage(config.data_directory) as storage:
         disk = DiskStore(config.data_directory)
@@ -188,14 +190,12 @@ def _log_conditions(
 
 
 def _load_backup(config: ReplicaConfig, backup_path: Path) -> Backup:
-    """Return the backup at `backup_path`, and adopt its or the kit's configuration if later."""
+    """Return the backup at `backup_path`, and adopt its configuration if that is later."""
     backup = read_backup(backup_path)
     if backup.authority_digest != read_authority_digest(config.kit_directory):
         raise InputError(f"{backup_path} is the backup of another consortium.")
     if (path := locate_backup_file(backup_path).with_name(CONFIGURATION_FILE)).exists():
         config.configuration.adopt_record(decode_message(path.read_bytes(), SignedConfiguration))
-    if recorded := read_recorded_configuration(config):
-        config.configuration.adopt_record(recorded)
     return backup
 
 
