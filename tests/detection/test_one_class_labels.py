@@ -1,7 +1,8 @@
 import polars as pl
 import pytest
 
-from tests.detection.test_accounts import LABEL, run_round, signatures, snapshots
+from fedspectra.detection.accounts import AccountDetector, AccountRecord
+from tests.detection.test_accounts import LABEL, measure_accounts, run_round, signatures, snapshots
 from tests.weighting.rounds import list_flagged
 
 __all__ = ["run_round", "signatures", "snapshots"]
@@ -21,3 +22,38 @@ def test_few_fraud_labels_without_others_are_not_flagged(run_round):
     run_round()
     labels = pl.when((LABEL == 1) & ((LABEL == 1).cum_sum() <= 10)).then(1).alias("label")
     assert list_flagged(run_round(labels)) == []
+
+
+def list_fraud(cleared_count):
+    """Return labels that are empty except for the fraud and `cleared_count` legitimate accounts."""
+    is_cleared = (LABEL == 0) & ((LABEL == 0).cum_sum() <= cleared_count)
+    return pl.when((LABEL == 1) | is_cleared).then(LABEL).alias("label")
+
+
+@pytest.mark.parametrize("bank_count", [1, 6], ids=["own past", "other banks"])
+def test_fraud_list_is_not_flagged_for_any_number_of_cleared_accounts(
+    run_round, snapshots, bank_count
+):
+    fraud_count = snapshots[0].accounts["label"].sum()
+    assert fraud_count > 4.5 * 16
+    counts = [0, 1, 2, 15, 16, fraud_count // 4, fraud_count, 5 * fraud_count]
+    for count in counts + counts[::-1]:
+        assert list_flagged(run_round(list_fraud(count), bank_count=bank_count)) == []
+
+
+@pytest.mark.parametrize("earlier_odds", [1, 2, 3])
+def test_odds_that_omitted_the_empty_labels_raise_no_alarm(snapshots, earlier_odds):
+    accounts = snapshots[0].accounts.with_columns(list_fraud(16))
+    scores = measure_accounts(accounts, snapshots[0].transfers)
+    earlier = scores | {"label_odds": earlier_odds}
+    record = AccountRecord(baseline={"label_odds": earlier_odds})
+    record, findings = AccountDetector([earlier] * 6).assess_bank(record, scores, 1)
+    assert (findings, record.baseline["label_odds"]) == ([], -4)
+
+
+@pytest.mark.parametrize("fault", ["all_fraud", "inverted_sample"])
+def test_faults_after_a_fraud_list_are_flagged(run_round, fault):
+    run_round(list_fraud(2), bank_count=1)
+    inverted = pl.when(pl.int_range(pl.len()) % 4 == 0).then(1 - LABEL)
+    labels = {"all_fraud": pl.lit(1), "inverted_sample": inverted}[fault].alias("label")
+    assert run_round(labels, bank_count=1)[0].diagnosis.kind == "labels"

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from fedspectra.detection.incidents import Finding
 from fedspectra.detection.window.matrices import compute_center, compute_spread, stack_signatures
 from fedspectra.protocol.base import Message
-from fedspectra.protocol.signature import ACCOUNT_NAMES, FaultKind, Signature
+from fedspectra.protocol.signature import ACCOUNT_NAMES, IMPLIED_LABEL_ODDS, FaultKind, Signature
 
 SPREAD_MULTIPLE = 4
 RARE_CLASS_ODDS = -2
@@ -55,6 +55,8 @@ def _compare_separation(scores: Signature, expected: float) -> tuple[float, floa
 def _compare_odds(scores: Signature, expected: float) -> tuple[float, float]:
     """Inverted labels have the log odds `-expected`."""
     change = math.copysign(1, expected) * (expected - scores["label_odds"])
+    if scores["label_odds"] == IMPLIED_LABEL_ODDS:  # A positive `expected` omits the empty labels.
+        change = min(change, 0)
     return min(change, 2 * abs(expected)), max(1.5 * abs(expected), 2)
 
 

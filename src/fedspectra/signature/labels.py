@@ -11,7 +11,7 @@ import numpy as np
 from fedspectra.arrays import BoolArray, Float64Array, Int64Array
 from fedspectra.graph.transfers import Direction
 from fedspectra.graph.version import Graph
-from fedspectra.protocol.signature import Signature
+from fedspectra.protocol.signature import IMPLIED_LABEL_ODDS, Signature
 from fedspectra.signature.endpoints import FANOUT, NO_ROW, describe_endpoints
 from fedspectra.signature.partners import sample_partners
 from fedspectra.signature.sampling import choose_nodes
@@ -22,6 +22,8 @@ MAX_PROBED_SHARE = 0.01
 """A scan of the keys finds the sample of a large class sooner than a list of its members does."""
 MAX_LOG_ODDS = 3
 """Every fraud rate below 8% is reported alike."""
+MIN_FRAUD_LIST_LOG_ODDS = 1.5
+"""From this ratio of labels 1 to labels 0, the detector could take the labels for inverted."""
 FOLD_COUNT = 4
 DIRECTIONS: tuple[Direction, ...] = ("outgoing", "incoming")
 
@@ -30,11 +32,14 @@ def measure_labels(graph: Graph) -> Signature:
     """Return the statistics of class 0 against the other classes; none if either is too small.
 
     A bank whose labels are nearly all of the other classes reports only `label_odds`.
-    As in training, empty labels count as class 0 at a bank whose only label is 1.
+    As in training, empty labels count as class 0 at a bank whose only label is 1, or that lists
+    its fraud and a few cleared accounts.
     """
     labels = graph.labels
     is_positive, is_negative = labels > 0, labels == 0
-    if not is_negative.any() and labels.max(initial=0) == 1:
+    is_binary = labels.max(initial=0) == 1
+    has_cleared_fraud = is_binary and _has_cleared_fraud(is_positive, is_negative)
+    if has_cleared_fraud or (is_binary and not is_negative.any()):
         is_negative = ~is_positive
     counts = np.count_nonzero(is_positive), np.count_nonzero(is_negative)
     if min(counts) < MIN_CLASS_SIZE:
@@ -44,12 +49,20 @@ def measure_labels(graph: Graph) -> Signature:
     rows = np.append(positives, negatives)
     is_rare = is_positive if counts[0] < counts[1] else is_negative
     covariates = _describe_accounts(graph, rows, is_rare)
-    log_odds = round(math.log(counts[0] / counts[1]))
+    log_odds = max(min(round(math.log(counts[0] / counts[1])), MAX_LOG_ODDS), -MAX_LOG_ODDS)
     return {
         "label_separation": _measure_separation(covariates, is_rare[rows]),
-        "label_odds": max(min(log_odds, MAX_LOG_ODDS), -MAX_LOG_ODDS),
+        "label_odds": IMPLIED_LABEL_ODDS if has_cleared_fraud else log_odds,
         "sampled_labels": 2 ** int(math.log2(min(len(positives), len(negatives)))),
     }
+
+
+def _has_cleared_fraud(is_positive: BoolArray, is_negative: BoolArray) -> bool:
+    """Return whether labels 0 exist but are few among the labels, and more are empty than 1."""
+    positive_count, negative_count = np.count_nonzero(is_positive), np.count_nonzero(is_negative)
+    empty_count = len(is_positive) - positive_count - negative_count
+    min_positive_count = math.exp(MIN_FRAUD_LIST_LOG_ODDS) * negative_count
+    return bool(0 < min_positive_count <= positive_count < empty_count)
 
 
 def _sample_rows(graph: Graph, is_member: BoolArray) -> Int64Array:

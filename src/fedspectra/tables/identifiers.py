@@ -69,9 +69,11 @@ def record_id_suffixes(values: pl.Series, role: str, context: FileContext) -> No
     is_fraction = _remove_zero_fractions(ids) != ids
     if values.dtype.is_decimal():
         is_fraction |= ids.str.contains(r"\.0+$")
+    # One digit after another separator is usually a check digit, and no evidence against floats.
+    has_check_digit = ids.str.contains(r"\d[^\d.,]\d$")
     for prefix, is_selected in (
         (f"{ZERO_FRACTION_FORMAT} {role}", is_fraction),
-        (SUB_ACCOUNT_FORMAT, ~is_fraction),
+        (SUB_ACCOUNT_FORMAT, ~is_fraction & ~has_check_digit),
     ):
         for digit_count in suffixes.filter(is_selected).str.len_chars().unique():
             context.set_format(f"{prefix} {digit_count}", str(digit_count))

@@ -155,7 +155,7 @@ def _compute_level(name: str, scores: dict, expected: float, spread: float) -> f
         change, limit = expected - max(x, 0), max(3.5 * error, expected - 0.1 - 2 * error)
     elif name == "label_odds":
         change = min(expected - x if expected > 0 else x - expected, 2 * abs(expected))
-        limit = max(1.5 * abs(expected), 2)
+        change, limit = 0 if x == -4 else change, max(1.5 * abs(expected), 2)
     else:
         change, limit = x - expected, max(0.9, 4 * scores.get("constant_features.error", 0))
     return change / math.hypot(limit, 4 * spread)

@@ -1,0 +1,14 @@
+# A bank that labels only fraud was flagged when it cleared one account
+
+`bank14/cleared_label_flags_fraud_only_bank`, found by a model testing labels.
+
+- **Symptom.** One label 0 beside 100 labels 1 and 1,900 empty ones opened a `labels` incident, with trust 0.01.
+- **Cause.** Empty labels counted as 0 only while no label was 0. [The test of all-fraud labels](bug-all-fraud-labels.md) then saw 99 to 1.
+  Release 0.2 flagged the same bank from 16 cleared accounts.
+- **Fix.** Wherever the explicit odds could be taken for an inversion and more labels are empty than 1, the empty ones count as 0. Such a bank
+  reports the odds -4, which raise no alarm, also against a baseline or peers that omitted the empty labels.
+- **Rejected.** Reporting -3, which would flag an upgraded bank with a stored +2. Reporting no odds, which would end no alarm. A new score name,
+  which replicas of 0.2 refuse.
+- **Cost.** The inverted labels of a bank that labels a minority of its accounts have the same counts. They are now flagged only because they
+  do not separate, which can fail if the labelled accounts are untypical. Weighting rules 3 changed.
+- **Test.** `tests/detection/test_one_class_labels.py`.
