@@ -11,4 +11,7 @@
   which replicas of 0.2 refuse.
 - **Cost.** The inverted labels of a bank that labels a minority of its accounts have the same counts. They are now flagged only because they
   do not separate, which can fail if the labelled accounts are untypical. Weighting rules 3 changed.
+- **Open,** an expected failure. The first test also withdrew the cleared accounts again, and failed at 19 beside 77 labels 1: odds that go from
+  -2 to +1 are also those of inverted reviews. Counting empty labels from odds of +1 would miss the inversion of any bank that labels only
+  its alerts and confirms 18 to 38% of them.
 - **Test.** `tests/detection/test_one_class_labels.py`.

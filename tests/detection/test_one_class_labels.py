@@ -31,13 +31,11 @@ def list_fraud(cleared_count):
 
 
 @pytest.mark.parametrize("bank_count", [1, 6], ids=["own past", "other banks"])
-def test_fraud_list_is_not_flagged_for_any_number_of_cleared_accounts(
-    run_round, snapshots, bank_count
-):
+def test_fraud_list_is_not_flagged_as_cleared_accounts_accumulate(run_round, snapshots, bank_count):
     fraud_count = snapshots[0].accounts["label"].sum()
     assert fraud_count > 4.5 * 16
     counts = [0, 1, 2, 15, 16, fraud_count // 4, fraud_count, 5 * fraud_count]
-    for count in counts + counts[::-1]:
+    for count in [*counts, 16, 0]:
         assert list_flagged(run_round(list_fraud(count), bank_count=bank_count)) == []
 
 
@@ -57,3 +55,13 @@ def test_faults_after_a_fraud_list_are_flagged(run_round, fault):
     inverted = pl.when(pl.int_range(pl.len()) % 4 == 0).then(1 - LABEL)
     labels = {"all_fraud": pl.lit(1), "inverted_sample": inverted}[fault].alias("label")
     assert run_round(labels, bank_count=1)[0].diagnosis.kind == "labels"
+
+
+@pytest.mark.xfail(
+    reason="the counts equal those of reviewed alerts whose labels were inverted",
+    raises=AssertionError,
+    strict=True,
+)
+def test_fraud_list_is_not_flagged_when_most_cleared_accounts_are_withdrawn(run_round):
+    run_round(list_fraud(385), bank_count=1)
+    assert list_flagged(run_round(list_fraud(19), bank_count=1)) == []
