@@ -11,6 +11,7 @@ K30, found by a model reasoning about restores. **Partly fixed.**
   adoption would change the input of the start rule.
 - **`core13/restore_revives_recorded_key`,** found by a model testing that fix. Only `restore --backup` read the recorded configuration, so a
   restore from an old copy of a data directory, or on a replica that had missed the replacement, revived the key.
+- **`core13/kit_record_is_not_retried`,** from the same model. A write to the kit that failed on a briefly full disk was not repeated. It now is, within a minute.
 - **No fix is possible** if the kits are read-only, or lost too. Take two histories with the same backup. In one the operator revokes a
   bank before the disks are lost, and in the other not. The kits and the backup, which are all that a
   restore reads, are the same in both. Refusing the bank in the first would refuse it in the second, where it

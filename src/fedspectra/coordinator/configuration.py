@@ -16,6 +16,7 @@ _POLL_INTERVAL = 0.25
 _READY_POLL_DIVISOR = 8
 """A ready replica learns each change from etcd. It polls for what a client has given to a peer
 after a restore, and for a peer with an empty disk, whose kit may name no current replica."""
+_KIT_RETRY_DELAY = 5.0
 _EXIT_DELAY = 1.0
 """Lets a replica whose key is revoked save that, and answer the operator who revoked it."""
 
@@ -42,11 +43,17 @@ async def follow_configuration(config: ReplicaConfig, is_ready: Callable[[], boo
 
 async def _record_in_kit(config: ReplicaConfig) -> None:
     """Record each signed configuration in the kit, for a restore after the loss of every disk."""
-    recorded = None
+    recorded = failed = None
     while True:
         if (signed := config.configuration.signed).signature and signed != recorded:
-            await asyncio.to_thread(record_configuration, config, signed)
-            recorded = signed
+            try:
+                await asyncio.to_thread(record_configuration, config, signed)
+                recorded = signed
+            except OSError as error:
+                if signed != failed:  # A read-only kit fails at each attempt.
+                    logger.warning("cannot record the configuration in the kit: %s. Back up", error)
+                failed = signed
+                await asyncio.sleep(_KIT_RETRY_DELAY)
         await asyncio.sleep(_POLL_INTERVAL)
 
 

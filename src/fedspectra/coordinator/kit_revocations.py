@@ -31,7 +31,7 @@ _OBSERVER_PREFIX = "observer"
 
 
 def record_revocations(kit_directory: Path, audit_log: Sequence[AuditRecord]) -> None:
-    """Add the revocations of `audit_log` to the kit. A failure is only logged."""
+    """Add the revocations of `audit_log` to the kit, or raise OSError."""
     directory = kit_directory / layout.REVOCATIONS
     revoked_keys = find_revoked_keys(audit_log)
     records = {}
@@ -40,26 +40,18 @@ def record_revocations(kit_directory: Path, audit_log: Sequence[AuditRecord]) ->
             records[f"{_OBSERVER_PREFIX}.{record.subject}"] = record
         for key_digest in find_revoked_keys([record]).keys() & revoked_keys.keys():
             records[f"{key_digest}.{record.subject}"] = record
-    try:
-        for name in records.keys() - {path.name for path in directory.glob("*")}:
-            create_directory(directory)
-            write_atomically(directory / name, msgspec.json.encode(records[name]))
-    except OSError as error:
-        logger.warning(
-            "cannot record the revocations in the kit: %s. Back up after each revocation.", error
-        )
+    for name in records.keys() - {path.name for path in directory.glob("*")}:
+        create_directory(directory)
+        write_atomically(directory / name, msgspec.json.encode(records[name]))
 
 
 def record_configuration(config: ReplicaConfig, signed: SignedConfiguration) -> None:
-    """Save `signed` in the kit, unless that has a later one. A failure is only logged."""
+    """Save `signed` in the kit, unless that has a later one, or raise OSError."""
     recorded, verify = read_recorded_configuration(config), config.configuration.verify_signature
     if recorded and verify(recorded).sequence >= verify(signed).sequence:
         return
-    try:
-        create_directory(directory := config.kit_directory / layout.REVOCATIONS)
-        write_atomically(directory / CONFIGURATION_FILE, msgspec.json.encode(signed))
-    except OSError as error:
-        logger.warning("cannot record the configuration in the kit: %s. Back up now.", error)
+    create_directory(directory := config.kit_directory / layout.REVOCATIONS)
+    write_atomically(directory / CONFIGURATION_FILE, msgspec.json.encode(signed))
 
 
 def read_recorded_configuration(config: ReplicaConfig) -> SignedConfiguration | None:

@@ -114,8 +114,8 @@ class RevocationMirror:
         self._gateway = gateway
         self._metadata = metadata
         self._saved_state: OperatorState | None = None
-        self._recorded_count = 0
-        """The length of the audit log at the latest `record_revocations`."""
+        self._recorded_count = self._failed_count = 0
+        """The audit log's length at the latest success and failure of `record_revocations`."""
 
     async def repeat_lost_revocations(self) -> None:
         """Repeat each saved revocation that the audit log lacks, as it may after a restore."""
@@ -152,12 +152,21 @@ class RevocationMirror:
         """Return the etcd revision that the saved state is of."""
         state, revision = await read_operator_state(self._gateway)
         if len(state.audit_log) != self._recorded_count:
-            await asyncio.to_thread(record_revocations, self._config.kit_directory, state.audit_log)
-            self._recorded_count = len(state.audit_log)
+            await self._record_in_kit(state.audit_log)
         if state != self._saved_state:
             await asyncio.to_thread(save_operator_state, self._config.data_directory, state)
             self._saved_state = state
         return revision
+
+    async def _record_in_kit(self, audit_log: Sequence[AuditRecord]) -> None:
+        """After a failure, the next `_save_state` repeats this."""
+        try:
+            await asyncio.to_thread(record_revocations, self._config.kit_directory, audit_log)
+            self._recorded_count = len(audit_log)
+        except OSError as error:
+            if len(audit_log) != self._failed_count:  # A read-only kit fails at each attempt.
+                logger.warning("cannot record the revocations in the kit: %s. Back up", error)
+            self._failed_count = len(audit_log)
 
 
 def _describe_revocation(key_digest: Digest) -> str:

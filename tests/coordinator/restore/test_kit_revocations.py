@@ -4,6 +4,7 @@ import shutil
 
 import pytest
 
+from fedspectra.coordinator import revocations
 from fedspectra.coordinator.kit_revocations import read_recorded_configuration, record_configuration
 from fedspectra.coordinator.restore import restore_replica
 from fedspectra.operator import keys
@@ -163,3 +164,17 @@ async def test_key_replacement_that_the_restored_replica_missed_stays_in_effect(
         await restore_replica(cluster.load_config(1), None, tmp_path / "backup")
         await cluster.start_replicas(0, 1, 2)
         assert (await cluster.request_replica(0, "leaked", "GET", "/v1/audit")).status == 403
+
+
+async def test_failed_records_are_repeated_with_one_warning(tmp_path, monkeypatch, caplog):
+    monkeypatch.setattr(revocations, "_WATCH_TIMEOUT", 0.1)
+    async with run_cluster(tmp_path, BANKS) as cluster:
+        (directory := get_revocation_directory(cluster, 0)).touch()
+        await keys.replace_operator_key(cluster.get_kit_directory("operator"), TIMEOUT)
+        await revoke_observer(cluster, "contractor")
+        await wait_until(lambda: caplog.text.count("cannot record the") >= 2)
+        await cluster.run_round(0, *BANKS)
+        directory.unlink()
+        expected = {CONFIGURATION_FILE, "observer.contractor"}
+        await wait_until(lambda: {path.name for path in directory.glob("*")} == expected)
+    assert caplog.text.count("cannot record the") == 2
