@@ -73,3 +73,8 @@ K8 was measured on new 4-day streams: instant rail seed 310, mixed rails 311 and
 Six were flagged in every round. The seventh, a lost channel of 7% that began in the history, had 111 of 1,137: `id_gaps` showed it only in some hours,
 and scored 0 to 1 in the others. These are not the datasets of the earlier 82%, and 0.2 was not run on them. It stays open, since such slots
 look healthy: `test_drop_that_becomes_weak_stays_an_incident`.
+
+## After the fixes of nights and refills
+
+Both commands were run again at 7b486a2, and gave the figures of docs/detection.md. Generated: 52 of 72 caught, 30 in time, no false incident. Independent: 6 of 21
+caught, 4 in time, 5 false incidents.
