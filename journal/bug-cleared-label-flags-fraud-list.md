@@ -15,3 +15,8 @@
   -2 to +1 are also those of inverted reviews. Counting empty labels from odds of +1 would miss the inversion of any bank that labels only
   its alerts and confirms 18 to 38% of them.
 - **Test.** `tests/detection/test_one_class_labels.py`.
+
+**With a third of the alerts cleared,** a model testing that fix still got an incident, as in 0.2: cleared alerts look like fraud, so the
+separation fell when the empty labels stopped counting. It is now the better of both comparisons while more labels are empty than 0. That costs such
+a bank a second regression, and labels that are shuffled only among its alerts are no longer flagged.
+`test_cleared_alerts_that_resemble_fraud_are_no_fault` shows it.

@@ -65,3 +65,20 @@ def test_faults_after_a_fraud_list_are_flagged(run_round, fault):
 def test_fraud_list_is_not_flagged_when_most_cleared_accounts_are_withdrawn(run_round):
     run_round(list_fraud(385), bank_count=1)
     assert list_flagged(run_round(list_fraud(19), bank_count=1)) == []
+
+
+@pytest.mark.parametrize("bank_count", [1, 6], ids=["own past", "other banks"])
+@pytest.mark.parametrize("cleared_count", [20, 33, 45, 60])
+def test_cleared_alerts_that_resemble_fraud_are_no_fault(run_round, cleared_count, bank_count):
+    run_round(list_fraud(0), bank_count=bank_count)
+    labels = pl.when(LABEL == 1).then((LABEL == 1).cum_sum() > cleared_count).cast(pl.Int64)
+    assert list_flagged(run_round(labels.alias("label"), bank_count=bank_count)) == []
+
+
+@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("is_sample", [False, True])
+def test_shuffled_labels_of_a_minority_of_the_accounts_are_flagged(run_round, seed, is_sample):
+    labels = list_fraud(2000 if is_sample else 60)
+    run_round(labels, bank_count=1)
+    shuffled = labels.shuffle(seed).over(labels.is_null()) if is_sample else labels.shuffle(seed)
+    assert list_flagged(run_round(shuffled, bank_count=1)) == [0]

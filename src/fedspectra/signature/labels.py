@@ -45,16 +45,28 @@ def measure_labels(graph: Graph) -> Signature:
     if min(counts) < MIN_CLASS_SIZE:
         is_one_sided = counts[0] >= max(MIN_CLASS_SIZE, math.exp(MAX_LOG_ODDS) * counts[1])
         return {"label_odds": MAX_LOG_ODDS} if is_one_sided else {}
-    positives, negatives = (_sample_rows(graph, mask) for mask in (is_positive, is_negative))
-    rows = np.append(positives, negatives)
-    is_rare = is_positive if counts[0] < counts[1] else is_negative
-    covariates = _describe_accounts(graph, rows, is_rare)
+    separation, sample_size = _compare_classes(graph, is_positive, is_negative)
+    if is_binary and len(labels) - sum(counts) > counts[1]:
+        # Cleared alerts resemble fraud, so the labels are unrelated only if the rest does too.
+        implied = _compare_classes(graph, is_positive, ~is_positive)
+        separation, sample_size = max((separation, sample_size), implied)
     log_odds = max(min(round(math.log(counts[0] / counts[1])), MAX_LOG_ODDS), -MAX_LOG_ODDS)
     return {
-        "label_separation": _measure_separation(covariates, is_rare[rows]),
+        "label_separation": separation,
         "label_odds": IMPLIED_LABEL_ODDS if has_cleared_fraud else log_odds,
-        "sampled_labels": 2 ** int(math.log2(min(len(positives), len(negatives)))),
+        "sampled_labels": 2 ** int(math.log2(sample_size)),
     }
+
+
+def _compare_classes(
+    graph: Graph, is_positive: BoolArray, is_negative: BoolArray
+) -> tuple[float, int]:
+    """Return the separation of the two sets of accounts, and the size of the smaller sample."""
+    positives, negatives = (_sample_rows(graph, mask) for mask in (is_positive, is_negative))
+    rows = np.append(positives, negatives)
+    is_rare = min(is_negative, is_positive, key=np.count_nonzero)
+    covariates = _describe_accounts(graph, rows, is_rare)
+    return _measure_separation(covariates, is_rare[rows]), min(len(positives), len(negatives))
 
 
 def _has_cleared_fraud(is_positive: BoolArray, is_negative: BoolArray) -> bool:
