@@ -22,7 +22,7 @@ refusal would hold the table for the common one too. `labelled_at` decides each.
 | An export with fewer shards and no changed value, after a correction | A compaction of its shards |
 | A list of fraud labels with fewer shards, also with new ids | A compaction of alerts that includes an unread part |
 | Alerts that were written within an hour, repartitioned into as many files with an unread row | A list of fraud labels with one more id |
-| An export of one file and under 75% of the table's rows, which only adds ids | A part that is renamed and gets one more row |
+| An export of one file, or of only fraud labels, with under 75% of the table's rows, which only adds ids | A part that is renamed and gets one more row |
 | An older export that is edited, or copied to an unrelated name (`test_known_limits.py`) | A new export with those rows |
 
 For the same reason, a row that is compacted or rewritten before any ingest has read it is as new as that file.

@@ -146,6 +146,37 @@ def test_review_survives_if_it_is_rewritten_with_its_export(
     job.check_values()
 
 
+def test_review_stays_before_the_later_export_if_both_are_rewritten(bank):
+    job, values = Job(bank, "labels", 0), create_values(20)
+    job.deliver_rows("first", values)
+    paths = [job.deliver_rows("review", dict.fromkeys(range(4), 0))]
+    job.check_values()
+    paths.append(job.deliver_rows("second", values))
+    job.check_values()
+    for path, name in zip(paths, ("a", "b"), strict=True):
+        job.move_rows([path], job.directory / f"{name}.csv")
+    job.check_values()
+
+
+def test_withdrawn_override_ends_with_an_unchanged_export_while_two_nights_are_kept(bank):
+    job, nights = Job(bank, "labels", 0), []
+    for night, count in enumerate((5, 5, 4)):
+        deliveries = {"export": create_values(20), "overrides": dict.fromkeys(range(count), 0)}
+        nights.append([job.deliver_rows(f"{name}-{night}", v) for name, v in deliveries.items()])
+        delete_files(nights[0] if night == 2 else ())
+        job.check_values()
+
+
+def test_nightly_overrides_win_if_a_middle_shard_has_none_of_their_ids(bank):
+    job, paths = Job(bank, "labels", 0), []
+    for night in range(3):
+        values = {key: int(key % 30 < 10 + night) for key in range(ACCOUNT_COUNT)}
+        expired, paths = paths, deliver_shards(job, night, values, [30] * 4)
+        paths.append(job.deliver_rows(f"overrides-{night}", dict.fromkeys((0, 1, 30, 90), 0)))
+        delete_files(expired)
+        job.check_values()
+
+
 def add_account_to_export(job, shard_count):
     """Replace an export of 70% of the table's rows by one with one more id, after a correction."""
     job.deliver_rows("history", dict.fromkeys(range(85, ACCOUNT_COUNT), 0))
@@ -233,11 +264,23 @@ def test_unchanged_or_doubled_overrides_win_over_the_export(bank, override_count
     job.check_values()
 
 
-@pytest.mark.xfail(
-    reason="correction_beside_export_matches_deleted_row: only some shards counted as an export",
-    raises=AssertionError,
-    strict=True,
-)
 def test_corrections_apply_if_each_arrives_in_one_ingest_with_an_export(bank):
     job = ScheduledJob(bank, 4081)
     assert find_failure(job, itertools.islice(deliver_exports(job), 0, 5, 2))[0] == "right"
+
+
+@pytest.mark.xfail(
+    reason="bank14/nightly_overrides_lose_to_one_shard: the samples of the shards miss the list",
+    raises=AssertionError,
+    strict=True,
+)
+def test_nightly_overrides_win_over_shards_that_are_much_larger(bank):
+    job, paths = Job(bank, "accounts", 0), []
+    for night in range(4):
+        values = {key: int(key % 100 < 10 + night) for key in range(20_000)}
+        job.clock = itertools.count(int(time.time()) - (5 - night) * 86_400)
+        expired, paths = paths, write_shards(job, f"export-{night}", values, 2)
+        overrides = dict.fromkeys((11, 12, 13), 0)
+        paths.append(job.deliver_rows(f"overrides-{night}", overrides))
+        delete_files(expired)
+        job.check_values()

@@ -176,8 +176,10 @@ class _Comparison:
                     replaced.update(sources)
         if not renamed:
             return kinds
+        exports = [file for file in renamed if kinds[file] == "export"]
         overrides = classify_replacement(
             self._changed_rows.filter(_is_in("path_hash", renamed)),
+            self._changed_rows.filter(_is_in("path_hash", exports)),
             self._saved.filter(_is_in("path_hash", replaced)),
             self._rows,
             self._saved,

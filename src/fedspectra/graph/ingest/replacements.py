@@ -22,12 +22,17 @@ _Kind = Literal["export", "copy"]
 
 
 def classify_replacement(
-    added: pl.DataFrame, replaced: pl.DataFrame, rows: pl.DataFrame, earlier: pl.DataFrame
+    added: pl.DataFrame,
+    exported: pl.DataFrame,
+    replaced: pl.DataFrame,
+    rows: pl.DataFrame,
+    earlier: pl.DataFrame,
 ) -> dict[int, _Kind]:
     """Return the kind of the files of `added` by `path_hash`, except where only peers can tell.
 
     Args:
         added: The rows of the new files, a subset of the table's present `rows`.
+        exported: The rows of the files that are exports when each is classified alone.
         replaced: The rows of the files that they replace, a subset of the saved `earlier` rows.
     """
     shards, deleted = _select_replacing_rows(added, replaced), _select_last_deleted(replaced)
@@ -36,15 +41,25 @@ def classify_replacement(
         return {}
     others = added.join(shards, "path_hash", "anti")
     reviews = deleted.join(sources, "path_hash", "anti")
-    is_unchanged = shards.join(sources, "row_hash", "anti").is_empty()
-    if is_unchanged and 2 * len(reviews.join(others, "row_hash", "semi")) > len(reviews):
-        return dict.fromkeys(shards["path_hash"].unique(), "copy")  # The reviews are copied too.
-    kind = _classify_shards(shards, sources, replaced, rows, earlier)
-    files = [*shards["path_hash"].unique()]
-    if kind == "export":  # A file that follows an export cannot keep a position before it.
-        later = others.filter(pl.col("modified_ns") >= shards["modified_ns"].min())
-        files.extend(later.join(shards, "id_hash", "semi")["path_hash"].unique())
-    return dict.fromkeys(files, kind) if kind else {}
+    is_rewrite = (
+        shards.join(sources, "row_hash", "anti").is_empty()
+        and 2 * len(reviews.join(others, "row_hash", "semi")) > len(reviews)
+        and not _has_kept_export(shards, rows.join(added, "path_hash", "anti"))
+    )
+    kind = "copy" if is_rewrite else _classify_shards(shards, sources, replaced, rows, earlier)
+    kinds = dict.fromkeys(shards["path_hash"].unique(), kind) if kind else {}
+    exported = shards if kind == "export" else shards.join(exported, "path_hash", "semi")
+    if kind != "copy" and len(exported):
+        # A file that follows an export cannot keep a position before it.
+        later = others.filter(pl.col("modified_ns") >= exported["modified_ns"].min())
+        for file in later.join(exported, "id_hash", "semi")["path_hash"].unique():
+            kinds[file] = "export"
+    return kinds
+
+
+def _has_kept_export(shards: pl.DataFrame, kept: pl.DataFrame) -> bool:
+    """Return whether the `kept` rows have most of the ids of `shards`."""
+    return len(shards.join(kept, "id_hash", "semi")) >= MAJORITY_SHARE * len(shards)
 
 
 def _select_replacing_rows(added: pl.DataFrame, replaced: pl.DataFrame) -> pl.DataFrame:
