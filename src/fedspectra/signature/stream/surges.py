@@ -17,7 +17,7 @@ _NEIGHBOR_SLOTS = (_NEIGHBOR_OFFSETS[:, None] + np.arange(SLOTS_PER_DAY)) % SLOT
 """`[offset, slot]`: the slots of the day within 90 minutes of each slot."""
 _MAX_CLOSED_SHARE = 0.1
 """Slots with less than this share of the adjacent sustained row count are closed hours."""
-_MIN_PAIR_SURGE = 0.125
+_MIN_PAIR_SURGE = 0.175
 """The surge that the tests of pairs assume within 90 minutes of closed hours."""
 
 
