@@ -269,11 +269,6 @@ def test_corrections_apply_if_each_arrives_in_one_ingest_with_an_export(bank):
     assert find_failure(job, itertools.islice(deliver_exports(job), 0, 5, 2))[0] == "right"
 
 
-@pytest.mark.xfail(
-    reason="bank14/nightly_overrides_lose_to_one_shard: the samples of the shards miss the list",
-    raises=AssertionError,
-    strict=True,
-)
 def test_nightly_overrides_win_over_shards_that_are_much_larger(bank):
     job, paths = Job(bank, "accounts", 0), []
     for night in range(4):

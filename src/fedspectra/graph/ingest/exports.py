@@ -357,7 +357,10 @@ class _Comparison:
         one, or else the stem.
         """
         stems, directories = self._names.stems, self._names.directories
-        peers = self._names.describe_peers(self._peers[file].keys() - self._replaced - {file})
+        peer_files = {*self._peers[file]}
+        if not self._unchanged:  # The sample of a large file can miss a small one.
+            peer_files.update(other for other, each in self._peers.items() if file in each)
+        peers = self._names.describe_peers(peer_files - self._replaced - {file})
         namesakes, named_directories = set(), set()
         for source in sources:
             directory, groups = directories[source], [peers, self._earlier_peers[source]]
