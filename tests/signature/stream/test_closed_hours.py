@@ -13,7 +13,7 @@ from fedspectra.detection.incidents import compute_faulty_share
 from fedspectra.protocol.evidence import HourRange
 from fedspectra.protocol.incident import Incident
 from fedspectra.protocol.policy import WeightingPolicy
-from tests.signature.stream.running_bank import DAY, DST, KINDS, STEP, TIME, RunningBank
+from tests.signature.stream.running_bank import DAY, DST, KINDS, SRC, STEP, TIME, RunningBank
 from tests.signature.stream.test_clock_limits import mark_open_bug
 from tests.signature.stream.test_nightly_pauses import (
     CLOSING_STEP,
@@ -46,6 +46,20 @@ def test_healthy_rise_of_new_pairs_before_the_closing_time_is_no_incident():
     run = report_feed(replace(feed, transfers=rows.filter(STEP <= 108), step_count=108))
     decide_consortium([run], WeightingPolicy())
     assert not run.incidents
+
+
+def test_daily_returns_before_the_closing_time_do_not_hide_a_swap_earlier_in_the_day(tmp_path):
+    def add_returns(rows):
+        is_return = TIME % DAY >= 13 * HOUR
+        return select_business_hours(rows).with_columns(
+            src=pl.when(is_return).then(DST).otherwise(SRC),
+            dst=pl.when(is_return).then(SRC).otherwise(DST),
+        )
+
+    bank = RunningBank(tmp_path, prepare_history=add_returns, history_days=7)
+    assert bank.run_steps(12, "swapped")[-1].flagged
+    bank.run_steps(CLOSING_STEP - 12, add_returns)
+    assert bank.describe_incidents() == [("swapped", False)]
 
 
 def test_daily_batch_within_the_closed_hours_is_still_a_surge(tmp_path):

@@ -14,6 +14,7 @@ from fedspectra.signature.stream.amounts import (
     fit_amount_quantiles,
     measure_amounts,
 )
+from fedspectra.signature.stream.boundary_errors import add_boundary_variance, fit_boundary_error
 from fedspectra.signature.stream.calendar import Calendar
 from fedspectra.signature.stream.closed_hours import ClosedHours
 from fedspectra.signature.stream.directions import (
@@ -42,6 +43,7 @@ from fedspectra.signature.stream.surges import (
     add_surge_variance,
     compute_pair_surges,
     compute_surges,
+    find_boundary_slots,
     predict_base_counts,
     track_usual_counts,
 )
@@ -55,6 +57,12 @@ from fedspectra.signature.stream.volume import (
 
 _SURGE_SENSITIVE_NAMES = ("reversed_roles", "reversed_pairs")
 """Salaries come from accounts that usually receive."""
+_BOUNDARY_SENSITIVE_NAMES = (
+    *_SURGE_SENSITIVE_NAMES,
+    "new_pairs",
+    "dormant_pairs",
+    "scaled_amounts",
+)
 
 
 class Profile(msgspec.Struct, kw_only=True):
@@ -80,6 +88,8 @@ class Profile(msgspec.Struct, kw_only=True):
     batch_hours: tuple[int, ...] = ()
     """Of `find_batch_hours`. Future-dated rows at these hours are not tested for new pairs."""
     closed_hours: ClosedHours = ClosedHours()
+    boundary_errors: dict[str, float] = {}
+    """Of `fit_boundary_error`, by key of `measure_rows`, which sets them for a history."""
 
     @classmethod
     def fit(
@@ -137,6 +147,7 @@ class Profile(msgspec.Struct, kw_only=True):
         """
         alarms = incident.evidence if incident else {}
         is_in_incident = np.full(rows.slots.count, bool(alarms))
+        is_history = is_healthy is not None
         if is_healthy is None:
             is_healthy = np.zeros(rows.slots.count, np.bool_)
         elif incident and incident.started_at:
@@ -154,7 +165,8 @@ class Profile(msgspec.Struct, kw_only=True):
         if self.calendar is None:
             exposure = np.where(surges > 0, np.minimum(exposure, usual_counts), exposure)
         moments |= measure_duplicates(rows, surges)
-        pair_surges = compute_pair_surges(surges, self.calendar, rows.slots.edges)
+        is_boundary = find_boundary_slots(self.calendar, rows.slots.edges)
+        pair_surges = compute_pair_surges(surges, is_boundary)
         moments |= self.novelty.measure_rows(rows, strata, pair_surges)
         moments |= measure_roles(rows, self.panel, keys, slices, strata)
         directions = [count_directions(rows, stratum) for stratum in strata]
@@ -179,6 +191,15 @@ class Profile(msgspec.Struct, kw_only=True):
                 )
                 error_factors = compute_surge_factors(rows, self.amount_quantiles, min_counts)
             moments["scaled_amounts"] = add_surge_variance(amounts, surges, error_factors)
+        if is_history and is_boundary.any():
+            self.boundary_errors = {
+                key: fit_boundary_error(values, rows.slots.edges, is_boundary, is_healthy)
+                for key, values in moments.items()
+                if key.startswith(_BOUNDARY_SENSITIVE_NAMES)
+            }
+        for key in self.boundary_errors.keys() & moments.keys():
+            error = self.boundary_errors[key]
+            moments[key] = add_boundary_variance(moments[key], is_boundary, error)
         return moments | {
             key: add_surge_variance(values, surges)
             for key, values in moments.items()
@@ -200,7 +221,8 @@ class Profile(msgspec.Struct, kw_only=True):
             is_tested = ~np.isin(compute_hours_of_day(future.transfers.timestamp), self.batch_hours)
             is_small, is_large = self.novelty.split_strata(future)
             strata = is_small & is_tested, is_large & is_tested
-            pair_surges = compute_pair_surges(surges, self.calendar, rows.slots.edges[[0, -1]])
+            is_boundary = find_boundary_slots(self.calendar, rows.slots.edges[[0, -1]])
+            pair_surges = compute_pair_surges(surges, is_boundary)
             moments |= self.novelty.measure_rows(future, strata, pair_surges)
         return moments
 

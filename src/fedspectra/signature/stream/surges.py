@@ -3,7 +3,7 @@
 import numpy as np
 from msgspec.structs import replace
 
-from fedspectra.arrays import Float64Array
+from fedspectra.arrays import BoolArray, Float64Array
 from fedspectra.protocol.evidence import SLOTS_PER_DAY
 from fedspectra.signature.stream.calendar import Calendar
 from fedspectra.signature.stream.moments import Moments
@@ -39,17 +39,19 @@ def predict_base_counts(calendar: Calendar, edges: Float64Array) -> Float64Array
     return replace(calendar, row_counts=row_counts).predict_row_counts(edges)
 
 
-def compute_pair_surges(
-    surges: Float64Array, calendar: Calendar | None, edges: Float64Array
-) -> Float64Array:
+def find_boundary_slots(calendar: Calendar | None, edges: Float64Array) -> BoolArray:
+    """Return whether each slot between `edges` is open, and within 90 minutes of closed hours."""
+    if calendar is None:
+        return np.zeros(len(edges) - 1, np.bool_)
+    return calendar.predict_lowest_counts(edges) < predict_base_counts(calendar, edges)
+
+
+def compute_pair_surges(surges: Float64Array, is_boundary: BoolArray) -> Float64Array:
     """Return `surges` for the tests of pairs: at least `_MIN_PAIR_SURGE` beside closed hours.
 
     The first and last payments of a business day have their own mix, so only a high rate counts.
     """
-    if calendar is None:
-        return surges
-    is_adjacent = calendar.predict_lowest_counts(edges) < predict_base_counts(calendar, edges)
-    pair_surges: Float64Array = np.maximum(surges, _MIN_PAIR_SURGE * is_adjacent)
+    pair_surges: Float64Array = np.maximum(surges, _MIN_PAIR_SURGE * is_boundary)
     return pair_surges
 
 
