@@ -9,6 +9,7 @@
   So the tests of pairs assume a surge of at least 0.175 beside closed hours, which is a standard error of up to 0.35 in their rate.
 - **Cost.** In the 9 generated consortia with closed hours that had the most false alarms among 20 seeds, the detector opened no incident before or after.
   Judged alone, without the common mode, their banks had 17 false incidents before and 18 after (20 at a surge of 0.125).
+  With the fix in `bug-closing-routine-hid-midday-swap.md`, the 8 that were measured again have 15, as before.
   The scores of 54 banks without closed hours gave the same incidents.
 - **Still open.** A wrong mapping of a third of the rows is missed there (60% is flagged). Opening hours of 3 hours or less have
   the shape of a daily batch, and remain a surge. Each has a strict xfail.

@@ -13,6 +13,8 @@ from fedspectra.detection.incidents import compute_faulty_share
 from fedspectra.protocol.evidence import HourRange
 from fedspectra.protocol.incident import Incident
 from fedspectra.protocol.policy import WeightingPolicy
+from fedspectra.signature.stream import profile, surges
+from fedspectra.signature.stream.calendar import Calendar
 from tests.signature.stream.running_bank import DAY, DST, KINDS, SRC, STEP, TIME, RunningBank
 from tests.signature.stream.test_clock_limits import mark_open_bug
 from tests.signature.stream.test_nightly_pauses import (
@@ -25,6 +27,15 @@ from tests.signature.stream.test_nightly_pauses import (
 )
 
 MONDAY = 4 * DAY
+
+
+def add_returns(rows):
+    """Return the rows of the business hours, with those of the last hour reversed."""
+    is_return = TIME % DAY >= 13 * HOUR
+    return select_business_hours(rows).with_columns(
+        src=pl.when(is_return).then(DST).otherwise(SRC),
+        dst=pl.when(is_return).then(SRC).otherwise(DST),
+    )
 
 
 def list_closed_hours(bank):
@@ -49,17 +60,20 @@ def test_healthy_rise_of_new_pairs_before_the_closing_time_is_no_incident():
 
 
 def test_daily_returns_before_the_closing_time_do_not_hide_a_swap_earlier_in_the_day(tmp_path):
-    def add_returns(rows):
-        is_return = TIME % DAY >= 13 * HOUR
-        return select_business_hours(rows).with_columns(
-            src=pl.when(is_return).then(DST).otherwise(SRC),
-            dst=pl.when(is_return).then(SRC).otherwise(DST),
-        )
-
     bank = RunningBank(tmp_path, prepare_history=add_returns, history_days=7)
     assert bank.run_steps(12, "swapped")[-1].flagged
     bank.run_steps(CLOSING_STEP - 12, add_returns)
     assert bank.describe_incidents() == [("swapped", False)]
+
+
+def test_daily_returns_are_no_incident_with_a_profile_of_release_0_2(tmp_path, monkeypatch):
+    with monkeypatch.context() as patch:
+        for module in (profile, surges):
+            patch.setattr(module, "predict_base_counts", Calendar.predict_lowest_counts)
+        bank = RunningBank(tmp_path, prepare_history=add_returns, history_days=7)
+        bank.run_steps(2)
+    bank.restart()
+    assert not any(each.flagged for each in bank.run_steps(CLOSING_STEP - 2, add_returns))
 
 
 def test_daily_batch_within_the_closed_hours_is_still_a_surge(tmp_path):

@@ -89,7 +89,8 @@ class Profile(msgspec.Struct, kw_only=True):
     """Of `find_batch_hours`. Future-dated rows at these hours are not tested for new pairs."""
     closed_hours: ClosedHours = ClosedHours()
     boundary_errors: dict[str, float] = {}
-    """Of `fit_boundary_error`, by key of `measure_rows`, which sets them for a history."""
+    """Of `fit_boundary_error`, by key of `measure_rows`, which sets them for a history.
+    Empty without closed hours, and in a profile of release 0.2."""
 
     @classmethod
     def fit(
@@ -160,7 +161,7 @@ class Profile(msgspec.Struct, kw_only=True):
         slices = self.panel.find_slices(keys)
         presence = find_presence(rows, self.panel, slices)
         counts = rows.sum_by_slot(rows.is_current & ~rows.is_copy)
-        usual_counts = self._predict_usual_counts(rows.slots.edges, counts)
+        usual_counts = self._predict_usual_counts(rows.slots.edges, counts, is_history)
         surges = compute_surges(counts, usual_counts)
         if self.calendar is None:
             exposure = np.where(surges > 0, np.minimum(exposure, usual_counts), exposure)
@@ -186,9 +187,8 @@ class Profile(msgspec.Struct, kw_only=True):
             error_factors: Float64Array | float = 1.0
             if self.calendar is not None:
                 edges = rows.slots.edges
-                min_counts = (
-                    predict_base_counts(self.calendar, edges) * np.diff(edges) / SLOT_SECONDS
-                )
+                base_counts = self._predict_base_counts(edges, is_history)
+                min_counts = base_counts * np.diff(edges) / SLOT_SECONDS
                 error_factors = compute_surge_factors(rows, self.amount_quantiles, min_counts)
             moments["scaled_amounts"] = add_surge_variance(amounts, surges, error_factors)
         if is_history and is_boundary.any():
@@ -236,12 +236,24 @@ class Profile(msgspec.Struct, kw_only=True):
         fitted = (self.novelty, self.calendar, self.panel)
         return copy.deepcopy(self, {id(each): each for each in fitted})
 
-    def _predict_usual_counts(self, edges: Float64Array, counts: Float64Array) -> Float64Array:
+    def _predict_base_counts(self, edges: Float64Array, is_history: bool) -> Float64Array:
+        """Return `predict_base_counts`, or the lowest counts until `boundary_errors` are fitted.
+
+        The baseline of release 0.2 was backtested with a surge in each slot beside closed hours.
+        """
+        assert self.calendar is not None
+        if is_history or self.boundary_errors:
+            return predict_base_counts(self.calendar, edges)
+        return self.calendar.predict_lowest_counts(edges)
+
+    def _predict_usual_counts(
+        self, edges: Float64Array, counts: Float64Array, is_history: bool = False
+    ) -> Float64Array:
         """Return the usual row count of each slot between `edges`, given its actual `counts`."""
         if self.calendar is None:
             return track_usual_counts(counts, self.median_row_count, self.volume_state[:2])
         # A batch that is long enough to be in the calendar is still a surge.
-        base_counts = predict_base_counts(self.calendar, edges)
+        base_counts = self._predict_base_counts(edges, is_history)
         return np.minimum(self.calendar.predict_row_counts(edges), 2.5 * base_counts)
 
 
