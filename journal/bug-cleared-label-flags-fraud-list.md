@@ -20,3 +20,8 @@
 separation fell when the empty labels stopped counting. It is now the better of both comparisons while more labels are empty than 0. That costs such
 a bank a second regression, and labels that are shuffled only among its alerts are no longer flagged.
 `test_cleared_alerts_that_resemble_fraud_are_no_fault` shows it.
+
+**Open,** an expected failure: `detector13/inverted_alert_labels_missed`, from a model testing the first fix, shows its cost. Inverted labels keep full
+trust at a bank that labels only its reviewed alerts. Release 0.2 flagged them. The fix stays, because the false incident needed no fault at all.
+One table cannot decide: cleared alerts can separate better than fraud. The bank's past can, and that is left to try. It needs a baseline that
+tells explicit odds of -3 from those of a fraud list, which release 0.2 stored alike.

@@ -82,3 +82,15 @@ def test_shuffled_labels_of_a_minority_of_the_accounts_are_flagged(run_round, se
     run_round(labels, bank_count=1)
     shuffled = labels.shuffle(seed).over(labels.is_null()) if is_sample else labels.shuffle(seed)
     assert list_flagged(run_round(shuffled, bank_count=1)) == [0]
+
+
+@pytest.mark.xfail(
+    reason="detector13/inverted_alert_labels_missed: the counts equal those of a fraud list",
+    raises=AssertionError,
+    strict=True,
+)
+def test_inverted_labels_of_reviewed_alerts_are_flagged(run_round):
+    is_alert = (FEATURE.rank("ordinal") <= 800) | (LABEL == 1)
+    run_round(pl.when(is_alert).then(LABEL).alias("label"), bank_count=1)
+    inverted = pl.when(is_alert).then(1 - LABEL).alias("label")
+    assert list_flagged(run_round(inverted, bank_count=1)) == [0]
