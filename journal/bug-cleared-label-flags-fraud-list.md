@@ -21,7 +21,12 @@ separation fell when the empty labels stopped counting. It is now the better of 
 a bank a second regression, and labels that are shuffled only among its alerts are no longer flagged.
 `test_cleared_alerts_that_resemble_fraud_are_no_fault` shows it.
 
-**Open,** an expected failure: `detector13/inverted_alert_labels_missed`, from a model testing the first fix, shows its cost. Inverted labels keep full
-trust at a bank that labels only its reviewed alerts. Release 0.2 flagged them. The fix stays, because the false incident needed no fault at all.
-One table cannot decide: cleared alerts can separate better than fraud. The bank's past can, and that is left to try. It needs a baseline that
-tells explicit odds of -3 from those of a fraud list, which release 0.2 stored alike.
+**Both fixes were too wide.** Two models testing them found `detector13/inverted_alert_labels_missed` and
+`bank15/shuffled_labels_of_a_segment_missed`: at a bank whose labelled accounts are untypical, inverted and shuffled labels kept full trust.
+
+- **Fix.** From 16 labels 0, a fraud list needs under 8% fraud. The odds -4 became -3.1 for under 16 labels 0, and -3.2 for more. The latter alarms
+  if the bank's own baseline was an explicit majority of 0. The second comparison of the separation needs odds of at least -1.
+- **Cost.** A baseline of release 0.2 does not tell a fraud list from explicit odds of -3. So a bank that has cleared 16 accounts before its
+  first report under this release is flagged, as by 0.2, and needs `accept-baseline`.
+- **Open,** an expected failure. Labels that are shuffled among alerts of which over 18% are fraud are missed: cleared alerts separate no better.
+- **Test.** `test_faults_of_an_untypical_labelled_minority_are_flagged`.

@@ -1,3 +1,5 @@
+from itertools import product
+
 import polars as pl
 import pytest
 
@@ -35,7 +37,7 @@ def test_fraud_list_is_not_flagged_as_cleared_accounts_accumulate(run_round, sna
     fraud_count = snapshots[0].accounts["label"].sum()
     assert fraud_count > 4.5 * 16
     counts = [0, 1, 2, 15, 16, fraud_count // 4, fraud_count, 5 * fraud_count]
-    for count in [*counts, 16, 0]:
+    for count in [*counts, 0, 16]:
         assert list_flagged(run_round(list_fraud(count), bank_count=bank_count)) == []
 
 
@@ -46,7 +48,7 @@ def test_odds_that_omitted_the_empty_labels_raise_no_alarm(snapshots, earlier_od
     earlier = scores | {"label_odds": earlier_odds}
     record = AccountRecord(baseline={"label_odds": earlier_odds})
     record, findings = AccountDetector([earlier] * 6).assess_bank(record, scores, 1)
-    assert (findings, record.baseline["label_odds"]) == ([], -4)
+    assert (findings, record.baseline["label_odds"]) == ([], -3.2)
 
 
 @pytest.mark.parametrize("fault", ["all_fraud", "inverted_sample"])
@@ -84,13 +86,39 @@ def test_shuffled_labels_of_a_minority_of_the_accounts_are_flagged(run_round, se
     assert list_flagged(run_round(shuffled, bank_count=1)) == [0]
 
 
+def select_untypical_accounts(count):
+    return (pl.col("holder_age").rank("ordinal", descending=True) <= count) | (LABEL == 1)
+
+
+@pytest.mark.parametrize(
+    ("fault", "labelled_count"),
+    [
+        *product(["inverted", "nearly_all_fraud"], [400, 800, 4000]),
+        *product(["shuffled"], [800, 4000]),
+    ],
+)
+def test_faults_of_an_untypical_labelled_minority_are_flagged(run_round, fault, labelled_count):
+    is_labelled = select_untypical_accounts(labelled_count)
+    healthy = pl.when(is_labelled).then(LABEL).alias("label")
+    faulty = {
+        "inverted": 1 - LABEL,
+        "nearly_all_fraud": (is_labelled.cum_sum() > 20).cast(pl.Int64),
+        "shuffled": LABEL.shuffle(0).over(is_labelled),
+    }[fault]
+    run_round(healthy, bank_count=1)
+    for _ in range(2):
+        labels = pl.when(is_labelled).then(faulty).alias("label")
+        assert list_flagged(run_round(labels, bank_count=1)) == [0]
+    assert list_flagged(run_round(healthy, bank_count=1)) == []
+
+
 @pytest.mark.xfail(
-    reason="detector13/inverted_alert_labels_missed: the counts equal those of a fraud list",
+    reason="bank15/shuffled_labels_of_a_segment_missed: cleared alerts separate as little",
     raises=AssertionError,
     strict=True,
 )
-def test_inverted_labels_of_reviewed_alerts_are_flagged(run_round):
-    is_alert = (FEATURE.rank("ordinal") <= 800) | (LABEL == 1)
+def test_shuffled_labels_of_often_confirmed_alerts_are_flagged(run_round):
+    is_alert = select_untypical_accounts(400)
     run_round(pl.when(is_alert).then(LABEL).alias("label"), bank_count=1)
-    inverted = pl.when(is_alert).then(1 - LABEL).alias("label")
-    assert list_flagged(run_round(inverted, bank_count=1)) == [0]
+    labels = pl.when(is_alert).then(LABEL.shuffle(0).over(is_alert)).alias("label")
+    assert list_flagged(run_round(labels, bank_count=1)) == [0]

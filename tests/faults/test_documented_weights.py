@@ -144,7 +144,7 @@ def add_stream_evidence(contribution, phase, random, logs):
         evidence[source] = Evidence(intervals=tuple(log[-random.randint(1, 3) :]))
     scores = contribution.scores | {
         "label_separation": phase.choice([0.8] * 9 + [0]),
-        "label_odds": phase.choice([-3] * 18 + [-4, 3]),
+        "label_odds": phase.choice([-3] * 17 + [-3.1, -3.2, 3]),
         "sampled_labels": 64,
         "binary_features": phase.choice([0] * 19 + [1]),
     }

@@ -12,7 +12,13 @@ from msgspec.structs import replace
 from fedspectra.detection.incidents import Finding
 from fedspectra.detection.window.matrices import compute_center, compute_spread, stack_signatures
 from fedspectra.protocol.base import Message
-from fedspectra.protocol.signature import ACCOUNT_NAMES, IMPLIED_LABEL_ODDS, FaultKind, Signature
+from fedspectra.protocol.signature import (
+    ACCOUNT_NAMES,
+    FRAUD_LIST_ODDS,
+    REVIEWED_FRAUD_LIST_ODDS,
+    FaultKind,
+    Signature,
+)
 
 SPREAD_MULTIPLE = 4
 RARE_CLASS_ODDS = -2
@@ -55,7 +61,7 @@ def _compare_separation(scores: Signature, expected: float) -> tuple[float, floa
 def _compare_odds(scores: Signature, expected: float) -> tuple[float, float]:
     """Inverted labels have the log odds `-expected`."""
     change = math.copysign(1, expected) * (expected - scores["label_odds"])
-    if scores["label_odds"] == IMPLIED_LABEL_ODDS:  # A positive `expected` omits the empty labels.
+    if scores["label_odds"] <= FRAUD_LIST_ODDS:  # A positive `expected` omits the empty labels.
         change = min(change, 0)
     return min(change, 2 * abs(expected)), max(1.5 * abs(expected), 2)
 
@@ -150,6 +156,9 @@ class AccountDetector:
             center, spread = self._references[test.name]
             references.append((center, max(spread, test.min_spread)))
         level = 0.0
+        if test.name == "label_odds" and scores[test.name] == REVIEWED_FRAUD_LIST_ODDS:
+            # Most labels were 0 and now most are 1, although empty ones outnumber them.
+            level = float(FRAUD_LIST_ODDS < record.baseline.get(test.name, 0) < 0)
         for expected, spread in references:
             change, threshold = test.compare(scores, expected)
             level = max(level, change / math.sqrt(threshold**2 + (SPREAD_MULTIPLE * spread) ** 2))

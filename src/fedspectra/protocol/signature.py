@@ -56,8 +56,8 @@ _SAMPLED_NAMES = (
 )
 """Statistics with a standard error that falls with `sampled_rows`."""
 ACCOUNT_NAMES = ("label_separation", "label_odds", "constant_features", "binary_features")
-IMPLIED_LABEL_ODDS = -4
-"""The `label_odds` of a bank that lists its fraud and a few cleared accounts. Others exceed it."""
+FRAUD_LIST_ODDS, REVIEWED_FRAUD_LIST_ODDS = -3.1, -3.2
+"""`label_odds` of -3 that count the empty labels as 0: beside under 16 labels 0, or beside more."""
 STATISTIC_NAMES = (
     *("degree_laplacian", "accounts", "relative_volume", "flat_hubs"),
     *("silent_sender_excess", "silent_ids", "foreign_rows"),

@@ -11,7 +11,7 @@ import numpy as np
 from fedspectra.arrays import BoolArray, Float64Array, Int64Array
 from fedspectra.graph.transfers import Direction
 from fedspectra.graph.version import Graph
-from fedspectra.protocol.signature import IMPLIED_LABEL_ODDS, Signature
+from fedspectra.protocol.signature import FRAUD_LIST_ODDS, REVIEWED_FRAUD_LIST_ODDS, Signature
 from fedspectra.signature.endpoints import FANOUT, NO_ROW, describe_endpoints
 from fedspectra.signature.partners import sample_partners
 from fedspectra.signature.sampling import choose_nodes
@@ -22,8 +22,6 @@ MAX_PROBED_SHARE = 0.01
 """A scan of the keys finds the sample of a large class sooner than a list of its members does."""
 MAX_LOG_ODDS = 3
 """Every fraud rate below 8% is reported alike."""
-MIN_FRAUD_LIST_LOG_ODDS = 1.5
-"""From this ratio of labels 1 to labels 0, the detector could take the labels for inverted."""
 FOLD_COUNT = 4
 DIRECTIONS: tuple[Direction, ...] = ("outgoing", "incoming")
 
@@ -37,23 +35,25 @@ def measure_labels(graph: Graph) -> Signature:
     """
     labels = graph.labels
     is_positive, is_negative = labels > 0, labels == 0
+    positive_count, cleared_count = (int(np.count_nonzero(m)) for m in (is_positive, is_negative))
+    empty_count = len(labels) - positive_count - cleared_count
     is_binary = labels.max(initial=0) == 1
-    has_cleared_fraud = is_binary and _has_cleared_fraud(is_positive, is_negative)
-    if has_cleared_fraud or (is_binary and not is_negative.any()):
-        is_negative = ~is_positive
-    counts = np.count_nonzero(is_positive), np.count_nonzero(is_negative)
-    if min(counts) < MIN_CLASS_SIZE:
-        is_one_sided = counts[0] >= max(MIN_CLASS_SIZE, math.exp(MAX_LOG_ODDS) * counts[1])
-        return {"label_odds": MAX_LOG_ODDS} if is_one_sided else {}
-    separation, sample_size = _compare_classes(graph, is_positive, is_negative)
-    if is_binary and len(labels) - sum(counts) > counts[1]:
+    is_fraud_list = is_binary and _is_fraud_list(positive_count, cleared_count, empty_count)
+    negative_count = cleared_count + is_fraud_list * empty_count
+    if min(positive_count, negative_count) < MIN_CLASS_SIZE:
+        min_count = max(MIN_CLASS_SIZE, math.exp(MAX_LOG_ODDS) * negative_count)
+        return {"label_odds": MAX_LOG_ODDS} if positive_count >= min_count else {}
+    log_odds: float = _round_log_odds(positive_count, negative_count)
+    comparisons = [~is_positive if is_fraud_list else is_negative]
+    if is_fraud_list and log_odds == -MAX_LOG_ODDS:
+        log_odds = FRAUD_LIST_ODDS if cleared_count < MIN_CLASS_SIZE else REVIEWED_FRAUD_LIST_ODDS
+    elif is_binary and not is_fraud_list and log_odds >= -1 and empty_count > cleared_count:
         # Cleared alerts resemble fraud, so the labels are unrelated only if the rest does too.
-        implied = _compare_classes(graph, is_positive, ~is_positive)
-        separation, sample_size = max((separation, sample_size), implied)
-    log_odds = max(min(round(math.log(counts[0] / counts[1])), MAX_LOG_ODDS), -MAX_LOG_ODDS)
+        comparisons.append(~is_positive)
+    separation, sample_size = max(_compare_classes(graph, is_positive, m) for m in comparisons)
     return {
         "label_separation": separation,
-        "label_odds": IMPLIED_LABEL_ODDS if has_cleared_fraud else log_odds,
+        "label_odds": log_odds,
         "sampled_labels": 2 ** int(math.log2(sample_size)),
     }
 
@@ -69,12 +69,18 @@ def _compare_classes(
     return _measure_separation(covariates, is_rare[rows]), min(len(positives), len(negatives))
 
 
-def _has_cleared_fraud(is_positive: BoolArray, is_negative: BoolArray) -> bool:
-    """Return whether labels 0 exist but are few among the labels, and more are empty than 1."""
-    positive_count, negative_count = np.count_nonzero(is_positive), np.count_nonzero(is_negative)
-    empty_count = len(is_positive) - positive_count - negative_count
-    min_positive_count = math.exp(MIN_FRAUD_LIST_LOG_ODDS) * negative_count
-    return bool(0 < min_positive_count <= positive_count < empty_count)
+def _is_fraud_list(positive_count: int, cleared_count: int, empty_count: int) -> bool:
+    """Return whether the labels 0 are none, or a few corrections of a list of fraud labels."""
+    if cleared_count == 0:
+        return True
+    if positive_count >= empty_count or _round_log_odds(positive_count, cleared_count) < 2:
+        return False
+    is_rare = _round_log_odds(positive_count, cleared_count + empty_count) == -MAX_LOG_ODDS
+    return is_rare or cleared_count < MIN_CLASS_SIZE
+
+
+def _round_log_odds(positive_count: int, negative_count: int) -> int:
+    return max(min(round(math.log(positive_count / negative_count)), MAX_LOG_ODDS), -MAX_LOG_ODDS)
 
 
 def _sample_rows(graph: Graph, is_member: BoolArray) -> Int64Array:

@@ -137,6 +137,8 @@ class Accounts:
                     center, spread = references[name]
                     pairs.append((center, max(spread, 0.6 * (name == "label_odds"))))
                 levels = [_compute_level(name, scores, *p) for p in pairs if not math.isnan(p[0])]
+                if name == "label_odds" and scores[name] == -3.2:
+                    levels.append(-3.1 < self.baseline.get(name, 0) < 0)
                 level = max(levels, default=0)
             if level < 0.5:
                 self.baseline[name] = scores[name]
@@ -155,7 +157,7 @@ def _compute_level(name: str, scores: dict, expected: float, spread: float) -> f
         change, limit = expected - max(x, 0), max(3.5 * error, expected - 0.1 - 2 * error)
     elif name == "label_odds":
         change = min(expected - x if expected > 0 else x - expected, 2 * abs(expected))
-        change, limit = 0 if x == -4 else change, max(1.5 * abs(expected), 2)
+        change, limit = 0 if x <= -3.1 else change, max(1.5 * abs(expected), 2)
     else:
         change, limit = x - expected, max(0.9, 4 * scores.get("constant_features.error", 0))
     return change / math.hypot(limit, 4 * spread)
