@@ -1,0 +1,9 @@
+# A new review made a rewritten review override a later one
+
+`bank15/new_review_promotes_rewritten_review`, found by a model testing the rules for rewritten files. Release 0.2 was wrong too.
+
+- **Symptom.** An erasure rewrote `export/` and the first file of `reviews/` under new names, and the same ingest read a third review.
+  The first review then overrode the second.
+- **Cause.** The export kept its directory, so it was not among the renamed files, but its predecessor was among those that they replaced.
+  The two reviews were taken for the shards of its successor, and the third review's values for changes of a new export.
+- **Test.** `tests/graph/test_rewritten_shards.py::test_rewritten_review_stays_before_a_later_one_if_a_new_review_arrives`.

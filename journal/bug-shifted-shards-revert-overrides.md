@@ -1,0 +1,8 @@
+# Rows that moved to a neighbouring shard reverted their overrides
+
+`bank15/shifted_shards_revert_overrides`, found by a model testing the rules for rewritten files. Release 0.2 was right.
+
+- **Symptom.** A job rewrote four shards of equal size under the same names, and then an unchanged list of overrides. The table had grown by 3%,
+  and each overridden account that crossed a shard boundary had its exported label again.
+- **Cause.** A row counted as moved only if most of its source or of its target had moved. Otherwise it was new.
+- **Test.** `tests/graph/test_rewritten_shards.py::test_overrides_survive_a_shift_of_the_shard_boundaries`.

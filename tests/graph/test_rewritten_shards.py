@@ -1,0 +1,49 @@
+"""Rewritten rows keep their position, whatever other files change in the same ingest."""
+
+import numpy as np
+import pytest
+
+from tests.graph.delivery_histories import delete_files
+from tests.graph.test_export_jobs import Job
+
+
+def write_ranges(job, keys, shard_count):
+    """Write label 1 for `keys` to `shard_count` files of equal size. Keep `job.expected`."""
+    expected = dict(job.expected)
+    for index, shard in enumerate(np.array_split(keys, shard_count)):
+        job.deliver_rows(f"export-{index}", dict.fromkeys(shard.tolist(), 1))
+    job.expected = dict.fromkeys(keys, 1) | expected
+
+
+@pytest.mark.xfail(
+    reason="bank15/shifted_shards_revert_overrides", raises=AssertionError, strict=True
+)
+@pytest.mark.parametrize("table", ["labels", "accounts"])
+@pytest.mark.parametrize("row_counts", [(100, 104, 112), (112, 108, 100)])
+def test_overrides_survive_a_shift_of_the_shard_boundaries(bank, table, row_counts):
+    job = Job(bank, table, 0)
+    for row_count in row_counts:
+        job.expected = {}
+        write_ranges(job, range(row_count), 4)
+        job.deliver_rows("overrides", dict.fromkeys((25, 27, 50, 54, 76, 82), 0))
+        job.check_values()
+
+
+@pytest.mark.xfail(
+    reason="bank15/new_review_promotes_rewritten_review", raises=AssertionError, strict=True
+)
+@pytest.mark.parametrize("table", ["labels", "accounts"])
+def test_rewritten_review_stays_before_a_later_one_if_a_new_review_arrives(bank, table):
+    job = Job(bank, table, 0)
+    values, review = {key: int(key < 40) for key in range(120)}, dict.fromkeys(range(12), 0)
+    paths = [job.deliver_rows("export/part-a", values), job.deliver_rows("reviews/part-b", review)]
+    job.deliver_rows("reviews/part-c", {10: 1, 11: 1})
+    job.check_values()
+    del values[0], review[0], job.expected[0]
+    expected = dict(job.expected)
+    job.deliver_rows("export/part-d", values)
+    job.deliver_rows("reviews/part-e", review)
+    job.expected = expected
+    delete_files(paths)
+    job.deliver_rows("reviews/part-f", {20: 0, 21: 0})
+    job.check_values()
