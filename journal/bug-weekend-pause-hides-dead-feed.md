@@ -21,4 +21,3 @@ Each is a strict xfail, and no fix was built.
 |---|---|
 | A feed that does not start in the morning is `stale` only 7 hours or more later | A routine pause counts 1.5 times, and is rounded up to a power of 2 |
 | An hourly feed without a night is overdue when the time passes the others' weekend. In 1 of 32 consortia that opened a `stale` incident of 10 minutes | Its next export has not yet shown that it kept pace |
-| At banks that are open every day, a common holiday opened an incident in 23 of 32 consortia before this fix, often a `time_shift` without end | Its gap exceeds `max_pause`, so the hours that the time has lost count as a shift |

@@ -219,9 +219,33 @@ def test_hourly_feed_that_never_closes_is_not_overdue_when_the_time_passes_a_wee
     assert observe_feed(clock, feed, False, 2 * DAY, Interval(token="", snapshot=1))[1] is None
 
 
-@expect_failure("K15: a closing day that the history lacks is longer than any routine pause")
 def test_common_holiday_leaves_no_open_time_shift():
     feeds = create_feeds((9, 17), (6, 22), (7, 21))
     for feed in feeds:
         feed.closed_times = range(MIDNIGHT + DAY, MIDNIGHT + 2 * DAY)
     assert ("time_shift", True) not in run_feeds(feeds, Random(0))
+
+
+def create_holiday_feeds(random, periods, open_count):
+    """Return feeds with nights and a common holiday, and `open_count` that never close."""
+    feeds = []
+    for _ in range(random.choice([3, 4, 6]) + open_count):
+        period, hours = random.choice(periods), (random.randint(5, 9), random.randint(17, 22))
+        holiday = range(MIDNIGHT + DAY, MIDNIGHT + 2 * DAY)
+        feeds.append(Feed(period, random.randrange(0, period, 300), hours, closed_times=holiday))
+    return feeds + create_feeds(*[(0, 24)] * open_count)
+
+
+@pytest.mark.parametrize("open_count", [0, 3])
+@pytest.mark.parametrize("periods", PERIODS, ids=str)
+def test_common_holiday_is_no_incident(periods, open_count):
+    for seed in SEEDS:
+        random = Random(seed)
+        assert run_feeds(create_holiday_feeds(random, periods, open_count), random) == [], seed
+
+
+@pytest.mark.parametrize("peer_hours", [(0, 24), (8, 18), (6, 22)])
+def test_wrong_date_that_begins_at_night_is_no_holiday(peer_hours):
+    feeds = create_feeds((8, 18), peer_hours, peer_hours)
+    fault = create_fault(DAY, MIDNIGHT + DAY, 3 * DAY)
+    assert run_feeds(feeds, Random(0), fault) == [("time_shift", True)]

@@ -1,14 +1,16 @@
 """The checker's clock, written from docs/weighting.md, agrees with the detector's."""
 
 from random import Random
+from statistics import median_high
 
 import msgspec
 import pytest
 from msgspec.structs import replace
 
-from fedspectra.detection.clocks import align_clock, observe_feed
+from fedspectra.detection.clocks import advance_time, align_clock, observe_feed
 from fedspectra.protocol.evidence import FeedStatus, Interval
-from tests.faults.checker.detector.clocks import Clock
+from tests.detection.test_export_schedules import DAY, START, create_holiday_feeds
+from tests.faults.checker.detector.clocks import Clock, list_counted_times
 
 JUMPS = (-86_400, -7200, -3600, -1800, 1800, 3600, 7200, 36_000)
 
@@ -74,3 +76,40 @@ def test_holiday_in_one_step_leaves_a_third_of_the_routine_pause(step_hours, sta
         is_stale.append(interval is not None)
     # The first hour beyond the routine pause is the initial export period.
     assert is_stale[1:].index(True) == stale_hour + 1
+
+
+def test_time_and_offsets_agree_after_a_holiday_or_a_wrong_date():
+    seen, times = set(), {"start_time": None, "end_time": None}
+    for seed in range(18):
+        random, now, clocks, models = Random(seed), 0, {}, {}
+        feeds = create_holiday_feeds(random, (300, 3600), open_count=seed % 3)
+        for feed in feeds:
+            feed.closed_times = feed.closed_times if seed % 2 else range(0)
+        for time in range(START, START + 3 * DAY, 300):
+            for index, feed in enumerate(feeds):
+                has_wrong_date = not (index or seed % 2) and time > START + 14 * 3600
+                feed.create_export(time, 0, DAY * has_wrong_date)
+                has_delivered = feed.deliver_exports(time)
+                if not feed.status:
+                    continue
+                clocks[index], _ = observe_feed(
+                    clocks.get(index),
+                    feed.status,
+                    has_delivered,
+                    now,
+                    Interval(token="", snapshot=1),
+                )
+                model = models.setdefault(index, Clock(reported_at=now, delivered_at=now))
+                model.observe_feed(msgspec.to_builtins(feed.status), has_delivered, now, times)
+            expected_time = max(
+                median_high(list_counted_times([*models.values()], now) or [0]), now
+            )
+            now = advance_time(now, clocks.values())
+            assert now == expected_time, seed
+            for index, model in models.items():
+                clock = clocks[index] = align_clock(clocks[index], now)
+                model.align_offset(now)
+                expected = model.is_shifted, model.is_routine, model.offset
+                assert (clock.is_shifted, clock.has_routine_jump, clock.offset) == expected, seed
+                seen.add((clock.has_holiday_jump, clock.has_routine_jump))
+    assert {(True, True), (True, False)} <= seen

@@ -18,6 +18,7 @@ MAX_UNEXPLAINED_LEAD = 86_400
 """A feed that is further ahead than this and two of its longest pauses has jumped."""
 MIN_NIGHT_SECONDS = 4 * 3600
 """A shorter jump forward is never taken for the hours in which a bank is closed."""
+_DAY_SECONDS, _MAX_DATE_ERROR = 86_400, 5400
 _PAUSE_COUNT, _SETTLED_PAUSE_COUNT = 5, 4
 _JITTER, _OFFSET_STEP = 900, 60
 _MIN_EARLY_DELIVERY_COUNT = 2
@@ -75,6 +76,9 @@ class FeedClock(Message, frozen=True, kw_only=True, omit_defaults=True):
     A change in the last report does not reset it yet."""
     has_routine_jump: bool = False
     """`jump` is a routine pause during which the time may have stood. Its shift is no evidence."""
+    has_holiday_jump: bool = False
+    """`jump` is too long for a routine pause, but leads from a closing time to an opening time.
+    It is a wrong date, and not routine, while the time runs on without following it."""
     has_unconfirmed_lead: bool = False
     """The last delivery was implausibly far ahead. `offset` follows only if the next one is too."""
     shift_counted_at: int | None = None
@@ -119,7 +123,18 @@ def observe_feed(
         is_routine = min_jump <= clock.jump <= previous.max_pause and not feed.is_unusual_jump
         is_faulty = previous.is_shifted and not previous.has_routine_jump
         net_jump = is_faulty * clock.net_jump + (not is_routine) * clock.jump
-        clock = replace(clock, has_routine_jump=is_routine and not is_faulty, net_jump=net_jump)
+        is_holiday = (
+            MIN_NIGHT_SECONDS <= previous.max_pause < clock.jump
+            and clock.jump >= _DAY_SECONDS + MIN_NIGHT_SECONDS
+            and feed.has_usual_opening
+            and not (feed.is_unusual_jump or is_faulty)
+        )
+        clock = replace(
+            clock,
+            has_routine_jump=is_holiday or (is_routine and not is_faulty),
+            has_holiday_jump=is_holiday,
+            net_jump=net_jump,
+        )
     period = median_low(clock.pauses) if len(clock.pauses) > 1 else INITIAL_PERIOD
     if clock.has_delivered:
         is_faulty = clock.is_shifted and not (clock.has_routine_jump or previous.has_routine_jump)
@@ -188,6 +203,8 @@ def advance_time(now: int, clocks: Iterable[FeedClock]) -> int:
             (jumped_times if has_jumped else times).append(time + clock.phase_lead)
             is_live = clock.has_advanced or now - clock.delivered_at <= INITIAL_PERIOD
             live_count += is_live and not has_jumped
+        elif clock.has_holiday_jump and has_jumped:
+            jumped_times.append(time + clock.phase_lead)
     # The time never goes back, so it follows a jump only if most of the live feeds have made it.
     if jumped_count > live_count:
         times += jumped_times
@@ -318,11 +335,18 @@ def align_clock(clock: FeedClock, now: int) -> FeedClock:
     if clock.offset is None:
         return replace(clock, offset=clock.latest_time - now)
     shift = clock.latest_time - now - clock.offset
-    if clock.has_routine_jump and (clock.is_shifted or clock.has_jumped or clock.has_passed_night):
+    is_reopened = clock.is_shifted or clock.has_jumped or clock.has_passed_night
+    shift_duration = now - (clock.shift_counted_at or 0)
+    is_final = clock.is_shifted and not clock.has_jumped and shift_duration >= MIN_NIGHT_SECONDS
+    if is_reopened and clock.has_holiday_jump:
+        if shift < _DAY_SECONDS / 2:
+            return _move_offset(replace(clock, has_routine_jump=True), shift, shift)
+        # A lead of whole days shows that the time has already measured the night.
+        if is_final or (shift + _MAX_DATE_ERROR) % _DAY_SECONDS <= 2 * _MAX_DATE_ERROR:
+            clock = replace(clock, has_routine_jump=False)
+    elif is_reopened and clock.has_routine_jump and (is_final or 2 * shift < clock.jump):
         # The time has followed the banks that open later, or will not follow them any more.
-        is_final = clock.is_shifted and now - (clock.shift_counted_at or 0) >= MIN_NIGHT_SECONDS
-        if (is_final and not clock.has_jumped) or 2 * shift < clock.jump:
-            return _move_offset(clock, shift, shift)
+        return _move_offset(clock, shift, shift)
     is_continuous = not (clock.is_shifted or clock.has_jumped)
     if clock.has_passed_night and is_continuous and shift <= -MIN_SHIFT:
         # A feed without a night has absorbed the hours that the time has now made up.

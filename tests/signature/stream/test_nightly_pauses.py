@@ -112,6 +112,21 @@ def test_weekend_is_routine_only_from_friday_to_monday(tmp_path):
     assert hours == pytest.approx([16] * 4 + [64] * 3, abs=0.5)
 
 
+@pytest.mark.parametrize(("period", "has_weekend"), [(HOUR, False), (DAY, True)])
+def test_weekend_is_routine_from_one_export_period_before_it(tmp_path, period, has_weekend):
+    """A daily job may export Friday's rows on Monday, so Thursday's are the last for 3 days."""
+    bank = create_weekday_bank(tmp_path)
+    bank.run_steps(1)
+    monitor = bank.stream._monitor
+    thursday_closing = (HISTORY_END // DAY + 1) * DAY + 14 * HOUR
+    monitor.state.arrivals.end = thursday_closing
+    for index in (3, 2, 1):
+        start = thursday_closing - index * period
+        monitor.state.schedule.record_delivery(start, start + period)
+    feed = monitor.describe_feed(0)
+    assert ((feed.weekday_pause or feed.max_pause) > 3 * DAY) == has_weekend
+
+
 def test_scaled_amounts_in_the_last_hour_before_the_closing_time_are_flagged(tmp_path):
     bank = create_bank(tmp_path)
     bank.run_steps(CLOSING_STEP - 12)

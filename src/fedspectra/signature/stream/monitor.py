@@ -217,8 +217,12 @@ class StreamMonitor:
         if (calendar := state.profile.calendar) is None:
             pauses = [100 / state.plan.rows_per_slot] * 2
         else:
-            edges = np.full(2, time)
-            pauses = [calendar.predict_pauses(edges)[0], calendar.predict_weekly_pauses(edges)[0]]
+            # The next export may wait for the end of a weekend that begins within its period.
+            edges = np.append(time, time + SLOT_SECONDS * np.arange(state.schedule.period + 1))
+            pauses = [
+                calendar.predict_pauses(edges[:2])[0],
+                calendar.predict_weekly_pauses(edges).max(),
+            ]
         max_pause, weekday_pause = (
             _round_pause(max(each, state.schedule.predict_pause(time))) for each in pauses
         )

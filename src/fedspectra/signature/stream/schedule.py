@@ -29,6 +29,11 @@ class ExportSchedule(msgspec.Struct):
     pauses: list[tuple[float, int]] = []
     """The start time and the number of slots."""
 
+    @property
+    def period(self) -> int:
+        """The slots of the export period, or 0 before the first delivery."""
+        return min(self.slot_counts, default=0)
+
     def record_delivery(self, start: float, end: float) -> None:
         """Add the delivery of the time from `start` to `end`."""
         earlier = (*self.earlier_slot_counts, *self.slot_counts[:-2])
@@ -54,7 +59,7 @@ class ExportSchedule(msgspec.Struct):
     def predict_pause(self, time: float) -> int:
         """Return the slots without a delivery that are routine from `time`: an export period of
         more than an hour, or a longer pause that began at that time of an earlier day."""
-        period = min(self.slot_counts, default=0)
+        period = self.period
         slot_counts = [
             slot_count
             for start, slot_count in self.pauses

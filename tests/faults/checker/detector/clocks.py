@@ -29,6 +29,7 @@ class Clock:
     is_partial: bool = False
     max_pause: int = 0
     is_routine: bool = False
+    has_holiday_jump: bool = False
     is_waiting: bool = False
     shift_counted_at: int | None = None
 
@@ -47,7 +48,15 @@ class Clock:
         if jump != self.previous_feed.get("clock_jump", 0):
             is_night = 14_400 <= jump <= self.max_pause and not feed.get("is_unusual_jump")
             is_night &= self.has_passed_night or feed.get("has_usual_opening") or jump >= 2 * pause
+            self.has_holiday_jump = bool(
+                14_400 <= self.max_pause < jump
+                and jump >= 100_800
+                and feed.get("has_usual_opening")
+                and not feed.get("is_unusual_jump")
+                and (was_routine or not self.is_shifted)
+            )
             self.is_routine = is_night and (was_routine or not self.is_shifted)
+            self.is_routine = self.is_routine or self.has_holiday_jump
             self.net_jump *= self.is_shifted and not was_routine
             self.net_jump += 0 if is_night else jump
         earlier, later = (each.get("latest_time") for each in (self.previous_feed, feed))
@@ -127,10 +136,14 @@ class Clock:
             return
         shift, jump = self.feed["latest_time"] - now - self.offset, self.feed.get("clock_jump", 0)
         is_changed = jump != self.previous_feed.get("clock_jump", 0)
-        if self.is_routine and (self.is_shifted or is_changed or self.has_passed_night):
+        if self.is_shifted or is_changed or self.has_passed_night:
             is_held = self.is_shifted and not is_changed
             has_expired = is_held and now - self.shift_counted_at >= 14_400
-            if has_expired or shift < jump / 2:
+            if self.has_holiday_jump and shift >= 43_200:
+                is_wrong_date = abs(shift - 86_400 * round(shift / 86_400)) <= 5400
+                self.is_routine = self.is_routine and not (has_expired or is_wrong_date)
+            elif self.has_holiday_jump or (self.is_routine and (has_expired or shift < jump / 2)):
+                self.is_routine = True
                 self.move_offset(shift, shift)
                 return
         if self.has_passed_night and shift <= -2700 and not (self.is_shifted or is_changed):
@@ -210,4 +223,8 @@ def list_counted_times(clocks: list[Clock], now: int) -> list[int]:
     others = [clock for clock in clocks if not clock.has_jumped_ahead(now)]
     is_common = len(clocks) - len(others) > sum(clock.is_live(now) for clock in others)
     counted = clocks if is_common else others
-    return [each.read_time() + each.phase for each in counted if not each.is_shifted]
+    return [
+        each.read_time() + each.phase
+        for each in counted
+        if not each.is_shifted or (each.has_holiday_jump and each.has_jumped_ahead(now))
+    ]
