@@ -9,6 +9,9 @@ Found in process by a model that ran generated consortia with opening hours.
 - **Failed attempt.** Without the time following such jumps, banks that never close kept it back: 7 of 40 such consortia kept an open `time_shift`.
 - **Test.** `test_common_holiday_is_no_incident`, `test_wrong_date_that_begins_at_night_is_no_holiday`.
 
+With real processes, one of three banks kept trust 0.01 before the fix. It now has no `time_shift`, but the rows that the holiday lacks still count there
+as a `drop`, which closes and leaves trust 0.35.
+
 In a simulation of the banks' calendars and the clocks, with the same 40 seeds per row:
 
 | Consortium | Before | After |

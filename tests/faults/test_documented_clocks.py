@@ -7,7 +7,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from fedspectra.detection.clocks import advance_time, align_clock, observe_feed
+from fedspectra.detection.clocks import FeedClock, advance_time, align_clock, observe_feed
 from fedspectra.protocol.evidence import FeedStatus, Interval
 from tests.detection.test_export_schedules import DAY, START, create_holiday_feeds
 from tests.faults.checker.detector.clocks import Clock, list_counted_times
@@ -76,6 +76,15 @@ def test_holiday_in_one_step_leaves_a_third_of_the_routine_pause(step_hours, sta
         is_stale.append(interval is not None)
     # The first hour beyond the routine pause is the initial export period.
     assert is_stale[1:].index(True) == stale_hour + 1
+
+
+def test_time_step_of_a_feeds_own_delivery_adds_no_pause():
+    now, times = 49 * 3600, {"start_time": None, "end_time": None}
+    feed = FeedStatus(window_start=0, latest_time=0, max_pause=153_600)
+    clock, model = FeedClock(reported_at=0, delivered_at=now), Clock(0, delivered_at=now)
+    clock, _ = observe_feed(clock, feed, False, now, Interval(token="", snapshot=1))
+    model.observe_feed(msgspec.to_builtins(feed), False, now, times)
+    assert clock.delivered_at == model.delivered_at == now
 
 
 def test_time_and_offsets_agree_after_a_holiday_or_a_wrong_date():

@@ -166,7 +166,7 @@ def observe_feed(
         clock = replace(clock, delivered_at=now - pause)
     elif MIN_NIGHT_SECONDS <= routine_pause < time_step and pause - time_step < routine_pause:
         # The time has passed a holiday or a weekend in one step, and this bank may open later.
-        pause = 2 * routine_pause // 3
+        pause = min(pause, 2 * routine_pause // 3)
         clock = replace(clock, delivered_at=now - pause)
     if clock.latest_time is not None and clock.offset is not None:
         # The next export is due one period after the time that the last one has reached.

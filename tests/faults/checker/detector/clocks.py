@@ -88,7 +88,7 @@ class Clock:
         if self.is_routine and routine < 14_400 <= absence:
             self.delivered_at = min(self.delivered_at + absence, now)
         elif 14_400 <= routine < absence and pause - absence < routine:
-            self.delivered_at = now - 2 * routine // 3
+            self.delivered_at = max(self.delivered_at, now - 2 * routine // 3)
         pause = now - self.delivered_at
         if self.read_time() is not None:
             lead = self.read_time() - self.delivered_at
