@@ -4,6 +4,7 @@ import numpy as np
 import polars as pl
 import pytest
 
+from fedspectra.signature.stream.schedule import ExportSchedule
 from tests.signature.stream.feeds import HISTORY_END
 from tests.signature.stream.running_bank import DAY, TIME, RunningBank
 from tests.signature.stream.test_clock_limits import mark_open_bug
@@ -125,6 +126,18 @@ def test_weekend_is_routine_from_one_export_period_before_it(tmp_path, period, h
         monitor.state.schedule.record_delivery(start, start + period)
     feed = monitor.describe_feed(0)
     assert ((feed.weekday_pause or feed.max_pause) > 3 * DAY) == has_weekend
+
+
+@pytest.mark.parametrize(
+    ("span_hours", "expected_hours"),
+    [((24, 1, 47), 24), ((9, 63, 24), 24), ((1, 62, 1), 0), ((1, 14, 14), 0)],
+)
+def test_daily_export_period_stays_routine_after_a_weekend(span_hours, expected_hours):
+    schedule, time = ExportSchedule(), 0
+    for hours in span_hours:
+        schedule.record_delivery(time, time + hours * HOUR)
+        time += hours * HOUR
+    assert schedule.predict_pause(time) == 12 * expected_hours
 
 
 def test_scaled_amounts_in_the_last_hour_before_the_closing_time_are_flagged(tmp_path):

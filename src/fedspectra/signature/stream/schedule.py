@@ -1,6 +1,6 @@
 """When a bank's export delivers. The timestamps of a history do not show that."""
 
-from statistics import median_high
+from statistics import median_high, median_low
 
 import msgspec
 import numpy as np
@@ -14,6 +14,7 @@ from fedspectra.signature.stream.slots import DAY_SECONDS, HOUR_SECONDS
 
 _SLOTS_PER_HOUR = HOUR_SECONDS // SLOT_SECONDS
 _RECURRING_SLOT_COUNTS = range(_SLOTS_PER_HOUR // 2, 12 * _SLOTS_PER_HOUR)
+_MIN_DAILY_SLOT_COUNT = 22 * _SLOTS_PER_HOUR
 _RECENT_PART_COUNT = 6
 _SPAN_TOLERANCE = 2
 _EARLIER_DELIVERY_COUNT = 9
@@ -32,7 +33,9 @@ class ExportSchedule(msgspec.Struct):
     @property
     def period(self) -> int:
         """The slots of the export period, or 0 before the first delivery."""
-        return min(self.slot_counts, default=0)
+        # A daily export spans only the hours until the closing time if a weekend follows them.
+        median = median_low(self.slot_counts or (0,))
+        return median if median >= _MIN_DAILY_SLOT_COUNT else min(self.slot_counts, default=0)
 
     def record_delivery(self, start: float, end: float) -> None:
         """Add the delivery of the time from `start` to `end`."""
