@@ -29,9 +29,3 @@ it would also excuse a true shift back after a late feed has skipped its backlog
 
 If the bank is the median of four staggered hourly feeds, the time waits for its lost export. Its next one leads by the gap, which is a
 `time_shift` without end: 2 of 100 consortia. No fix was attempted.
-
-## A feed that delivered during a common delay cannot be flagged
-
-`detector12/shift_missed_after_common_delay`, found by a model testing opening hours. The only bank without a common delay of 2 hours absorbs its lead into
-its offset. Once the time has caught up, the feed is that far behind, so no jump explains its shift, and the correction stays flagged. The
-[fix for nights](bug-shift-missed-at-bank-without-night.md) needs a step of 4 hours: among hourly exports, shorter ones are the time's usual pace. No other was built.

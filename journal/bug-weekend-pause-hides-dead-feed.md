@@ -15,9 +15,9 @@
 
 ## Open
 
-Each is a strict xfail, and no fix was built.
+Each is a strict xfail.
 
 | Case | Cause |
 |---|---|
 | A feed that does not start in the morning is `stale` only 7 hours or more later | A routine pause counts 1.5 times, and is rounded up to a power of 2 |
-| An hourly feed without a night is overdue when the time passes the others' weekend. In 1 of 32 consortia that opened a `stale` incident of 10 minutes | Its next export has not yet shown that it kept pace |
+| An hourly feed without a night is overdue when the time passes the others' weekend. It is rare since the [hours that it delivered](bug-lead-absorbed-while-time-stood.md) count | Its next export has not yet shown that it kept pace |

@@ -204,7 +204,6 @@ def test_shift_by_day_at_the_only_bank_that_never_closes_is_flagged(shift_hours)
     assert run_feeds(feeds, Random(0), fault) == [("time_shift", False)]
 
 
-@expect_failure("The feed's offset absorbs the others' delay, and follows its lag too slowly")
 def test_shift_after_a_common_delay_is_flagged_until_it_ends():
     feeds = create_feeds(*[(0, 24)] * 3)
     for feed in feeds[1:]:
@@ -212,7 +211,29 @@ def test_shift_after_a_common_delay_is_flagged_until_it_ends():
     assert run_feeds(feeds, Random(0), create_fault(2 * HOUR)) == [("time_shift", False)]
 
 
-@expect_failure("A step of the time counts for a feed without a night until its next export")
+@expect_failure("Among long exports, the offset keeps the others' delay that it has absorbed")
+def test_shift_after_a_common_delay_among_hourly_exports_is_flagged_until_it_ends():
+    feeds = [Feed(HOUR, phase, (0, 24)) for phase in (0, 1200, 2400)]
+    for feed in feeds[1:]:
+        feed.held_times = range(ONSET - 5 * HOUR, ONSET - 2 * HOUR)
+    assert run_feeds(feeds, Random(0), create_fault(2 * HOUR)) == [("time_shift", False)]
+
+
+@pytest.mark.parametrize(("delivered_hours", "is_overdue"), [(48, False), (40, True)])
+def test_feed_that_never_closes_is_overdue_only_for_the_weekend_hours_that_it_lacks(
+    delivered_hours, is_overdue
+):
+    clock = FeedClock(reported_at=0, delivered_at=0, pauses=(HOUR,) * 5, latest_time=0, offset=0)
+    template = Interval(token="", snapshot=1)
+    for hour in range(1, delivered_hours + 2):
+        feed = FeedStatus(window_start=0, latest_time=hour * HOUR, max_pause=0)
+        clock = align_clock(observe_feed(clock, feed, True, 0, template)[0], 0)
+    # The time moves by a slot before it passes the weekend, so `early_delivery_count` is no excuse.
+    clock, _ = observe_feed(clock, feed, False, 300, template)
+    assert (observe_feed(clock, feed, False, 2 * DAY, template)[1] is not None) == is_overdue
+
+
+@expect_failure("A step of the time counts for a feed whose offset has not absorbed those hours")
 def test_hourly_feed_that_never_closes_is_not_overdue_when_the_time_passes_a_weekend():
     clock = FeedClock(reported_at=0, delivered_at=0, pauses=(HOUR,) * 5, latest_time=0, offset=0)
     feed = FeedStatus(window_start=0, latest_time=0, max_pause=0)

@@ -43,6 +43,7 @@ def test_shift_and_offset_agree_for_random_jumps_and_periods():
             clock = align_clock(clock, now)
             model.align_offset(now)
             assert (clock.is_shifted, clock.offset) == (model.is_shifted, model.offset), seed
+            assert clock.absorbed_lead == model.absorbed_lead, seed
             seen.add((clock.has_partial_shift, bool(clock.interrupted_shift)))
     assert {(True, False), (False, True)} <= seen
 
@@ -94,6 +95,8 @@ def test_time_and_offsets_agree_after_a_holiday_or_a_wrong_date():
         feeds = create_holiday_feeds(random, (300, 3600), open_count=seed % 3)
         for feed in feeds:
             feed.closed_times = feed.closed_times if seed % 2 else range(0)
+        for feed in feeds[:-1]:
+            feed.held_times = range(START + 3 * 3600, START + (3 + seed % 4) * 3600)
         for time in range(START, START + 3 * DAY, 300):
             for index, feed in enumerate(feeds):
                 has_wrong_date = not (index or seed % 2) and time > START + 14 * 3600
@@ -120,5 +123,7 @@ def test_time_and_offsets_agree_after_a_holiday_or_a_wrong_date():
                 model.align_offset(now)
                 expected = model.is_shifted, model.is_routine, model.offset
                 assert (clock.is_shifted, clock.has_routine_jump, clock.offset) == expected, seed
+                assert clock.delivered_at == model.delivered_at, seed
+                assert clock.absorbed_lead == model.absorbed_lead, seed
                 seen.add((clock.has_holiday_jump, clock.has_routine_jump))
     assert {(True, True), (True, False)} <= seen

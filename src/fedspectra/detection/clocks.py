@@ -47,6 +47,8 @@ class FeedClock(Message, frozen=True, kw_only=True, omit_defaults=True):
     phase_lead: int = 0
     """The part of `offset`, up to one export period, by which the feed delivers before the median
     feed. It counts for the consortium's time, which staggered exports could not move otherwise."""
+    absorbed_lead: int = 0
+    """How far `offset` has risen beyond `phase_lead` without a jump, as while the time stood."""
     lag: int = 0
     """How far the last delivery that was not shifted was behind `offset`."""
     jump: int = 0
@@ -164,6 +166,10 @@ def observe_feed(
         # The time has only now passed the night after which this feed had already delivered.
         pause = max(previous.reported_at - previous.delivered_at, 0)
         clock = replace(clock, delivered_at=now - pause)
+    elif routine_pause < MIN_NIGHT_SECONDS <= time_step:
+        # This feed has delivered for a part of the night that the time has now passed.
+        pause -= max(min(clock.absorbed_lead, time_step, pause), 0)
+        clock = replace(clock, delivered_at=now - pause, absorbed_lead=0)
     elif MIN_NIGHT_SECONDS <= routine_pause < time_step and pause - time_step < routine_pause:
         # The time has passed a holiday or a weekend in one step, and this bank may open later.
         pause = min(pause, 2 * routine_pause // 3)
@@ -351,6 +357,10 @@ def align_clock(clock: FeedClock, now: int) -> FeedClock:
     if clock.has_passed_night and is_continuous and shift <= -MIN_SHIFT:
         # A feed without a night has absorbed the hours that the time has now made up.
         return _move_offset(clock, shift, shift)
+    is_frequent = median_low(clock.pauses or (INITIAL_PERIOD,)) <= _JITTER
+    if is_continuous and is_frequent and min(clock.absorbed_lead, -shift, pause) >= MIN_SHIFT:
+        # The other feeds have made up a common delay.
+        return _move_offset(clock, shift, max(shift, -clock.absorbed_lead))
     if clock.has_jumped and not clock.has_routine_jump:
         absorbed_shift, clock = clock.absorbed_shift, replace(clock, absorbed_shift=0)
         # The correction of a shift that was taken for the feed's usual offset is no fault.
@@ -387,6 +397,9 @@ def _move_offset(clock: FeedClock, shift: int, step: int) -> FeedClock:
     assert clock.offset is not None
     # The largest advance may be a backlog, and the small ones further files of an export.
     export_period = max(sorted(clock.advances)[:-1], default=0)
+    phase_lead = min(max(clock.phase_lead + step, 0), export_period)
+    is_continuous = not (clock.is_shifted or clock.has_jumped)
+    absorbed_lead = clock.absorbed_lead + step - max(phase_lead - clock.phase_lead, 0)
     return replace(
         clock,
         is_shifted=False,
@@ -395,5 +408,6 @@ def _move_offset(clock: FeedClock, shift: int, step: int) -> FeedClock:
         has_unconfirmed_lead=False,
         offset=clock.offset + step,
         lag=max(step - shift, 0),
-        phase_lead=min(max(clock.phase_lead + step, 0), export_period),
+        phase_lead=phase_lead,
+        absorbed_lead=max(absorbed_lead, 0) if is_continuous else 0,
     )

@@ -19,6 +19,7 @@ class Clock:
     offset: int | None = None
     advances: list[int] = field(default_factory=list)
     phase: int = 0
+    absorbed_lead: int = 0
     lag: int = 0
     absorbed_shift: int = 0
     has_passed_night: bool = False
@@ -87,6 +88,9 @@ class Clock:
         period *= 1 + self.early_count * (absence >= pause)
         if self.is_routine and routine < 14_400 <= absence:
             self.delivered_at = min(self.delivered_at + absence, now)
+        elif routine < 14_400 <= absence:
+            self.delivered_at += max(min(self.absorbed_lead, absence, pause), 0)
+            self.absorbed_lead = 0
         elif 14_400 <= routine < absence and pause - absence < routine:
             self.delivered_at = max(self.delivered_at, now - 2 * routine // 3)
         pause = now - self.delivered_at
@@ -149,6 +153,11 @@ class Clock:
         if self.has_passed_night and shift <= -2700 and not (self.is_shifted or is_changed):
             self.move_offset(shift, shift)
             return
+        has_caught_up = min(self.absorbed_lead, -shift, pause) >= 2700
+        is_frequent = self.pauses and statistics.median_low(self.pauses) <= 900
+        if has_caught_up and is_frequent and not (self.is_shifted or is_changed):
+            self.move_offset(shift, max(shift, -self.absorbed_lead))
+            return
         if is_changed and not self.is_routine:
             absorbed, self.absorbed_shift = self.absorbed_shift, 0
             is_large = absorbed >= 2700 and jump <= -2700 and not self.is_shifted
@@ -195,7 +204,7 @@ class Clock:
             is_large &= not (has_moved and abs(self.net_jump) <= 900 and not self.is_routine)
             is_further = jump < 0 and shift + 2700 <= -abs(self.last_shift)
             self.interrupted_shift = (interrupted or self.last_shift) * is_further
-        self.last_shift = shift
+        self.last_shift, was_shifted = shift, self.is_shifted
         if not self.is_shifted and (is_large or (is_near and is_new)):
             self.shift_counted_at = self.reported_at
         self.is_shifted = is_large or (is_near and (is_kept or is_new))
@@ -210,11 +219,16 @@ class Clock:
             if jump >= 2700 and not self.is_routine:
                 self.absorbed_shift = min(max(self.absorbed_shift + step, 0), jump)
             self.move_offset(shift, step)
+            self.absorbed_lead *= not was_shifted
 
     def move_offset(self, shift: int, step: int) -> None:
+        jumps = {each.get("clock_jump", 0) for each in (self.previous_feed, self.feed)}
+        is_continuous, earlier_phase = len(jumps) == 1 and not self.is_shifted, self.phase
         self.is_shifted, self.is_waiting, self.interrupted_shift = False, False, 0
         self.offset, self.lag = self.offset + step, max(step - shift, 0)
         self.phase = min(max(self.phase + step, 0), sorted([0, 0, *self.advances])[-2])
+        lead = self.absorbed_lead + step - max(self.phase - earlier_phase, 0)
+        self.absorbed_lead = max(lead, 0) * is_continuous
 
 
 def list_counted_times(clocks: list[Clock], now: int) -> list[int]:
