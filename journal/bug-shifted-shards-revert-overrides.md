@@ -5,4 +5,6 @@
 - **Symptom.** A job rewrote four shards of equal size under the same names, and then an unchanged list of overrides. The table had grown by 3%,
   and each overridden account that crossed a shard boundary had its exported label again.
 - **Cause.** A row counted as moved only if most of its source or of its target had moved. Otherwise it was new.
+- **Fix.** A row has also moved if it leaves a file that still has rows, and enters an earlier file that shared no id with that one, in one ingest.
+- **Cost.** One more join of the ids of such files. A row that is moved between them to repeat a decision keeps its position.
 - **Test.** `tests/graph/test_rewritten_shards.py::test_overrides_survive_a_shift_of_the_shard_boundaries`.

@@ -15,9 +15,6 @@ def write_ranges(job, keys, shard_count):
     job.expected = dict.fromkeys(keys, 1) | expected
 
 
-@pytest.mark.xfail(
-    reason="bank15/shifted_shards_revert_overrides", raises=AssertionError, strict=True
-)
 @pytest.mark.parametrize("table", ["labels", "accounts"])
 @pytest.mark.parametrize("row_counts", [(100, 104, 112), (112, 108, 100)])
 def test_overrides_survive_a_shift_of_the_shard_boundaries(bank, table, row_counts):
@@ -46,4 +43,19 @@ def test_rewritten_review_stays_before_a_later_one_if_a_new_review_arrives(bank,
     job.expected = expected
     delete_files(paths)
     job.deliver_rows("reviews/part-f", {20: 0, 21: 0})
+    job.check_values()
+
+
+@pytest.mark.parametrize("target", ["new file", "file with a common id"])
+def test_row_that_moves_to_a_file_of_corrections_is_new(bank, target):
+    job, values = Job(bank, "labels", 0), dict.fromkeys(range(100), 1)
+    corrections = {} if target == "new file" else dict.fromkeys(range(10, 14), 0)
+    job.deliver_rows("export", values)
+    job.deliver_rows("review", {5: 0})
+    if corrections:
+        job.deliver_rows("corrections", corrections)
+    job.check_values()
+    del values[5]
+    job.deliver_rows("export", values)
+    job.deliver_rows("corrections", corrections | {5: 1})
     job.check_values()

@@ -252,8 +252,26 @@ def _match_moved_rows(
         .then(is_target_moved & (is_source_moved | is_overwritten))
         .otherwise((is_target_moved & ~is_correction) | is_source_moved)
     )
-    pairs = pairs.filter(is_moved)
+    shifted = _select_shard_pairs(pairs.filter(~is_moved), all_rows, all_earlier)
+    pairs = pl.concat([pairs.filter(is_moved), shifted])
     return moved.join(pairs, ["path_hash", "source"], "semi").with_columns(is_moved=True)
+
+
+def _select_shard_pairs(
+    pairs: pl.DataFrame, rows: pl.DataFrame, earlier: pl.DataFrame
+) -> pl.DataFrame:
+    """Return the `pairs` of files that are still in `rows`, and had disjoint ids in `earlier`.
+
+    They are rewritten shards, whose boundary can shift by any number of rows.
+    """
+    pairs = pairs.filter(pl.col("source").is_in(rows["path_hash"].unique().implode()))
+    if pairs.is_empty():
+        return pairs
+    ids = earlier.filter(vanished_at=0).select("id_hash", "path_hash")
+    targets = ids.filter(_has_path_of(pairs)).unique()
+    sources = ids.rename({"path_hash": "source"}).join(pairs, "source", "semi").unique()
+    overlaps = targets.join(sources, "id_hash")
+    return pairs.filter(_has_path_of(targets)).join(overlaps, ["path_hash", "source"], "anti")
 
 
 def _find_overlapping_directories(rows: pl.DataFrame, files: pl.DataFrame) -> pl.Series:
