@@ -26,9 +26,6 @@ def test_overrides_survive_a_shift_of_the_shard_boundaries(bank, table, row_coun
         job.check_values()
 
 
-@pytest.mark.xfail(
-    reason="bank15/new_review_promotes_rewritten_review", raises=AssertionError, strict=True
-)
 @pytest.mark.parametrize("table", ["labels", "accounts"])
 def test_rewritten_review_stays_before_a_later_one_if_a_new_review_arrives(bank, table):
     job = Job(bank, table, 0)

@@ -180,6 +180,7 @@ class _Comparison:
         overrides = classify_replacement(
             self._changed_rows.filter(_is_in("path_hash", renamed)),
             self._changed_rows.filter(_is_in("path_hash", exports)),
+            self._changed_rows.filter(_is_in("path_hash", kinds.keys() - renamed)),
             self._saved.filter(_is_in("path_hash", replaced)),
             self._rows,
             self._saved,

@@ -24,6 +24,7 @@ _Kind = Literal["export", "copy"]
 def classify_replacement(
     added: pl.DataFrame,
     exported: pl.DataFrame,
+    rewritten: pl.DataFrame,
     replaced: pl.DataFrame,
     rows: pl.DataFrame,
     earlier: pl.DataFrame,
@@ -33,7 +34,8 @@ def classify_replacement(
     Args:
         added: The rows of the new files, a subset of the table's present `rows`.
         exported: The rows of the files that are exports when each is classified alone.
-        replaced: The rows of the files that they replace, a subset of the saved `earlier` rows.
+        rewritten: The rows of the changed files that have the name of a replaced one.
+        replaced: The rows of the files that `added` replaces, a subset of the saved `earlier` rows.
     """
     shards, deleted = _select_replacing_rows(added, replaced), _select_last_deleted(replaced)
     sources = _remove_repeated_files(deleted)
@@ -46,7 +48,9 @@ def classify_replacement(
         and 2 * len(reviews.join(others, "row_hash", "semi")) > len(reviews)
         and not _has_kept_export(shards, rows.join(added, "path_hash", "anti"))
     )
-    kind = "copy" if is_rewrite else _classify_shards(shards, sources, replaced, rows, earlier)
+    kind: _Kind | None = "copy"
+    if not is_rewrite:
+        kind = _classify_shards(shards, sources, rewritten, replaced, rows, earlier)
     kinds = dict.fromkeys(shards["path_hash"].unique(), kind) if kind else {}
     exported = shards if kind == "export" else shards.join(exported, "path_hash", "semi")
     if kind != "copy" and len(exported):
@@ -79,6 +83,7 @@ def _select_replacing_rows(added: pl.DataFrame, replaced: pl.DataFrame) -> pl.Da
 def _classify_shards(
     added: pl.DataFrame,
     sources: pl.DataFrame,
+    rewritten: pl.DataFrame,
     replaced: pl.DataFrame,
     rows: pl.DataFrame,
     earlier: pl.DataFrame,
@@ -86,7 +91,7 @@ def _classify_shards(
     """Return what the files of `added` are together, given the `sources` among `replaced`."""
     new_rows = added.join(replaced, "row_hash", "anti")
     # A compaction that includes a correction which no ingest has read also has the earlier row.
-    lost_rows = sources.join(added, "row_hash", "anti")
+    lost_rows = sources.join(added, "row_hash", "anti").join(rewritten, "row_hash", "anti")
     duration = _measure_delivery_seconds(sources, earlier)
     if not new_rows.join(lost_rows, "id_hash", "semi").is_empty():
         return "export" if duration <= _MAX_EXPORT_SECONDS else None
