@@ -9,5 +9,5 @@ K14, reasoned by a model reading the stream's monitor. **Fixed in part.**
 - **Open.** With under a day of earlier rows there is no baseline. Storing the pairs would keep who paid whom past the erasure deadline, and
   learning them from the incident's rows would clear a fixed wrong mapping.
 - **Cost.** One fit at such a restart. The shorter lookback is less sensitive, and lasts until the first fit after the incident.
-- **Test.** `tests/signature/stream/test_long_incidents.py`. `test_phantom_incident_that_outlasts_its_lookback_closes_after_a_restart` leaves
+- **Test.** `tests/signature/stream/test_long_incidents.py`. `tests/detection/test_known_limits.py::test_phantom_incident_that_outlasts_its_lookback_closes_after_a_restart` leaves
   9 hours of earlier rows, and stays a strict xfail.

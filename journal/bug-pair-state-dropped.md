@@ -7,4 +7,4 @@
 - **Cause.** `_load_pair_state` took any storage or network error for a loss.
 - **Fix.** Only `BlobNotFoundError` is a loss. Any other error fails the attempt, which is repeated.
 - **Cost.** Rounds wait while the only replica that may have a record is down.
-- **Tests.** `tests/coordinator/storage/test_start_verification.py`, `test_transient_failure_...`.
+- **Tests.** `tests/coordinator/storage/test_start_verification.py`, `test_transient_failure_to_fetch_totals_does_not_discard_the_pair_state`.

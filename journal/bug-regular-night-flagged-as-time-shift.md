@@ -8,7 +8,7 @@
   the time can lose any part of a night, and the bank's shift was that part.
 - **Fix.** The bank reports `has_usual_opening` if its gap ends within 90 minutes after its calendar's closed hours. Such a night is routine however
   far the time has moved. Dropping the condition on the time altogether would hide every shift forward that begins in one bank's night.
-- **Result.** In the tester's simulation of healthy consortia with mixed hours, weekends, half days and time zones, 29 of 160 had an incident, and 2 with this fix and
+- **Result.** In a simulation of healthy consortia with mixed hours, weekends, half days and time zones, 29 of 160 had an incident, and 2 with this fix and
   [that of early closings](bug-early-closing-flagged-as-time-shift.md). Both are a `stale` incident that closes, among mixed export periods with weekends; see [the weekend's pause](bug-weekend-pause-hides-dead-feed.md).
   The same 34 of 40 shifts by day were flagged and closed.
 - **Cost.** One optional field of the feed; weighting rules 3 changed. A shift forward that begins in a bank's night is now missed if it is under 90 minutes,

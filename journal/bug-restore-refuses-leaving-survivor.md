@@ -12,5 +12,5 @@
   of the others complete the removal while the third confirms the restore. The model now uses the product's rule.
 - **Search.** With this rule and that for [unknown histories](bug-unidentified-released-history.md), every search of 3 replicas with a restore passed,
   as did a move or removal with a restore of 4: 35 searches, 5.8M states. The model has no root digests, so it shows only that the latter rule harms no other case.
-- **Cost.** One copy of a data directory. The tester's script now makes that copy when the refusal asks for it, and checks the same version.
+- **Cost.** One copy of a data directory. The script that reproduces the bug now makes that copy when the refusal asks for it, and checks the same version.
 - **Test.** `tests/operator/test_restore_during_changes.py`.

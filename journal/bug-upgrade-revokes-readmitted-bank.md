@@ -8,4 +8,4 @@
   no record of its revocation. New revocations are saved as their audit records, so a second revocation of
   that key is not taken for the first.
 - **Cost.** None. A bank that release 0.2 has already revoked in this way needs a new key.
-- **Tests.** `tests/coordinator/restore/test_replicated_state.py`, `test_key_that_release_0_1_readmitted_...`.
+- **Tests.** `tests/coordinator/restore/test_replicated_state.py`, `test_key_that_release_0_1_readmitted_stays_enrolled_until_its_next_revocation`.

@@ -8,7 +8,7 @@
   staleness. `max_pause` still bounds a routine jump, or the gap of a holiday would be a clock shift.
 - **Failed attempts.** With that alone, a common holiday made late openers `stale` in 9 of 32 simulated consortia: the time passes it in one step. A step
   that exceeds the routine pause now leaves a third of that pause, and none was. Doing so after any night delayed dead feeds by 3 hours or more.
-- **Result.** In the tester's simulation, 63 of 64 feeds that died on Wednesday at 16:00 were `stale` by Friday night, most on Thursday afternoon; before, none.
+- **Result.** In a simulation, 63 of 64 feeds that died on Wednesday at 16:00 were `stale` by Friday night, most on Thursday afternoon; before, none.
 - **Cost.** One optional field of the feed, and 16 kB of the stream log; weighting rules 3 changed. A weekday bank's holiday is now `stale` if the other banks work,
   as at a bank without weekends. A dead feed whose client was away for longer than its routine pause gets a third of that pause more.
 - **Test.** `test_feed_that_does_not_start_on_a_thursday_is_stale_by_friday_noon` and `test_holiday_in_one_step_leaves_a_third_of_the_routine_pause`.

@@ -24,6 +24,12 @@ the bug was worse. The files `bug-*.md` have the details.
 | A repeated `add-replica` or `move-replica` waits for that replica; the first `add-replica` restarts the etcd members | Changes were reported complete too early, and unlisted keys were admitted |
 | A `set-policy` or `enroll` can wait for the open round | A raised quorum halted that round for good |
 | An update on a base before a rollback is `stale`; an upload may pause for 10 s; observers and connections have limits | Updates undid a rollback, and one party could hold up the others |
+| Without `labelled_at`, some newer exports and lists of overrides lose to earlier rows, or are refused. This is also a known issue | [Rewritten or compacted files](bug-replacements-judged-per-file.md) reverted corrections |
+| Labels that are shuffled among alerts of which over 18% are fraud are missed. This is also a known issue | [A bank that cleared alerts](bug-cleared-label-flags-fraud-list.md) was flagged |
+| A clock shift that begins in a common night or holiday, or just before closing, is missed. This is also a known issue | [Healthy nights](bug-regular-night-flagged-as-time-shift.md) and [holidays](bug-common-holiday-leaves-time-shift.md) were flagged |
+| Every role sees a bank's closed hours | [They counted as faulty rows](bug-closed-hours-counted-as-faulty-rows.md) |
+| A bundle's `entry` is null if no replica has its manifest | [The model could not be downloaded](bug-lost-manifest-blocks-bundle.md) |
+| `replica_down` needs 30 s without interruption | [Short outages were reported as one](bug-short-outages-reported-as-one.md) |
 
 Other sentences were narrowed because 0.2 had not kept them either, such as "a revoked key stays refused after a restore" when every disk is lost.
 So were the replies to a client that [sends no `User-Agent`](bug-undocumented-user-agent.md), and the exit on a lost header that
