@@ -122,3 +122,30 @@ def test_shuffled_labels_of_often_confirmed_alerts_are_flagged(run_round):
     run_round(pl.when(is_alert).then(LABEL).alias("label"), bank_count=1)
     labels = pl.when(is_alert).then(LABEL.shuffle(0).over(is_alert)).alias("label")
     assert list_flagged(run_round(labels, bank_count=1)) == [0]
+
+
+def test_separation_has_no_jump_as_cleared_alerts_accumulate(snapshots):
+    record, is_alert = AccountRecord(), select_untypical_accounts(1000)
+    is_fraud = is_alert & (pl.int_range(pl.len()) % 10 == 0)
+    is_cleared = is_alert & ~is_fraud
+    for count in range(200, 860, 20):
+        is_labelled = is_fraud | (is_cleared & (is_cleared.cum_sum() <= count))
+        labels = pl.when(is_labelled).then(is_fraud.cast(pl.Int64)).alias("label")
+        accounts = snapshots[0].accounts.with_columns(labels)
+        scores = measure_accounts(accounts, snapshots[0].transfers)
+        record, findings = AccountDetector([]).assess_bank(record, scores, count)
+        assert findings == []
+
+
+@pytest.mark.xfail(
+    reason="detector14/sixteenth_cleared_account_flagged: the counts equal an inverted segment's",
+    raises=AssertionError,
+    strict=True,
+)
+def test_fraud_list_of_a_tenth_of_the_accounts_is_not_flagged(run_round):
+    is_fraud = select_untypical_accounts(900)
+    for cleared_count in (15, 16):
+        is_labelled = is_fraud | ((~is_fraud).cum_sum() <= cleared_count)
+        labels = pl.when(is_labelled).then(is_fraud.cast(pl.Int64)).alias("label")
+        flagged = list_flagged(run_round(labels, bank_count=1))
+    assert flagged == []

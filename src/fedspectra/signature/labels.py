@@ -44,13 +44,16 @@ def measure_labels(graph: Graph) -> Signature:
         min_count = max(MIN_CLASS_SIZE, math.exp(MAX_LOG_ODDS) * negative_count)
         return {"label_odds": MAX_LOG_ODDS} if positive_count >= min_count else {}
     log_odds: float = _round_log_odds(positive_count, negative_count)
-    comparisons = [~is_positive if is_fraud_list else is_negative]
+    is_compared = ~is_positive if is_fraud_list else is_negative
+    separation, sample_size = _compare_classes(graph, is_positive, is_compared)
     if is_fraud_list and log_odds == -MAX_LOG_ODDS:
         log_odds = FRAUD_LIST_ODDS if cleared_count < MIN_CLASS_SIZE else REVIEWED_FRAUD_LIST_ODDS
-    elif is_binary and not is_fraud_list and log_odds >= -1 and empty_count > cleared_count:
+    elif is_binary and not is_fraud_list:
         # Cleared alerts resemble fraud, so the labels are unrelated only if the rest does too.
-        comparisons.append(~is_positive)
-    separation, sample_size = max(_compare_classes(graph, is_positive, m) for m in comparisons)
+        weight = _compute_implied_weight(positive_count, cleared_count, empty_count)
+        if weight > 0:
+            implied, size = _compare_classes(graph, is_positive, ~is_positive)
+            separation, sample_size = max((separation, sample_size), (weight * implied, size))
     return {
         "label_separation": separation,
         "label_odds": log_odds,
@@ -77,6 +80,16 @@ def _is_fraud_list(positive_count: int, cleared_count: int, empty_count: int) ->
         return False
     is_rare = _round_log_odds(positive_count, cleared_count + empty_count) == -MAX_LOG_ODDS
     return is_rare or cleared_count < MIN_CLASS_SIZE
+
+
+def _compute_implied_weight(positive_count: int, cleared_count: int, empty_count: int) -> float:
+    """Return the factor of the separation that counts the empty labels as 0.
+
+    It is continuous in the counts, since the detector takes a sudden fall for shuffled labels.
+    """
+    odds_factor = math.log(positive_count / cleared_count) + 2
+    coverage_factor = empty_count / cleared_count - 1
+    return max(min(odds_factor, coverage_factor, 1.0), 0.0)
 
 
 def _round_log_odds(positive_count: int, negative_count: int) -> int:

@@ -52,3 +52,14 @@ def test_restore_record_has_only_the_fields_of_release_0_2():
     [entry] = create_restore_entries(RestoreRecord(point.header_digest, 100, {}, point))
     expected = {"header_digest", "version_floor", "enrollments"}
     assert msgspec.json.decode(entry.value).keys() == expected
+
+
+async def test_replica_that_lacks_several_versions_advises_another_replica(tmp_path, caplog):
+    async with run_cluster(tmp_path, {"a": 1}) as cluster:
+        digests = [(await cluster.run_round(version, "a")).model_digest for version in range(3)]
+        await stop_cluster(cluster)
+        for digest in digests[1:]:
+            (cluster.get_data_directory(0) / "blobs" / digest).unlink()
+        assert (await restore_replica(cluster.load_config(0), 100, None)).version == 1
+    assert "Restore on the replica with the newest files" in caplog.text
+    assert "--discard-later-data" not in caplog.text

@@ -174,10 +174,21 @@ def _log_conditions(
 ) -> None:
     """Warn of the states of the other replicas in which the restore of `point` has no effect."""
     if local.points and local.points[0].version > point.version and not discard_later_data:
+        latest_version = local.points[0].version
+        if latest_version == point.version + 1:
+            advice = (
+                "Unless one has that version's files, repeat the restore now with "
+                "--discard-later-data"
+            )
+        else:  # Another replica may lack the latest version too, but have those before it.
+            advice = (
+                f"It may have the files of versions after {point.version}, which this replica "
+                "lacks. Restore on the replica with the newest files instead"
+            )
         logger.warning(
-            "a replica whose etcd data has version %d cancels this restore. Unless one has that "
-            "version's files, repeat the restore now with --discard-later-data",
-            local.points[0].version,
+            "a replica whose etcd data has version %d cancels this restore. %s",
+            latest_version,
+            advice,
         )
     header = read_header(disk, point.header_digest)
     content = disk.read_blob(header.manifest_digest) if header else None
