@@ -7,12 +7,16 @@ from tests.graph.delivery_histories import delete_files
 from tests.graph.test_export_jobs import Job
 
 
-def write_ranges(job, keys, shard_count):
-    """Write label 1 for `keys` to `shard_count` files of equal size. Keep `job.expected`."""
+def write_ranges(job, keys, shard_count, name="export"):
+    """Write the labels of `keys` to `shard_count` files of equal size. Keep `job.expected`."""
+    values = {key: int(key % 10 != 3) for key in keys}
     expected = dict(job.expected)
-    for index, shard in enumerate(np.array_split(keys, shard_count)):
-        job.deliver_rows(f"export-{index}", dict.fromkeys(shard.tolist(), 1))
-    job.expected = dict.fromkeys(keys, 1) | expected
+    paths = [
+        job.deliver_rows(f"{name}-{index}", {key: values[key] for key in shard.tolist()})
+        for index, shard in enumerate(np.array_split(keys, shard_count))
+    ]
+    job.expected = values | expected
+    return paths
 
 
 @pytest.mark.parametrize("table", ["labels", "accounts"])
@@ -55,4 +59,18 @@ def test_row_that_moves_to_a_file_of_corrections_is_new(bank, target):
     del values[5]
     job.deliver_rows("export", values)
     job.deliver_rows("corrections", corrections | {5: 1})
+    job.check_values()
+
+
+@pytest.mark.parametrize("row_count", [2000, 2400, 4000])
+def test_review_survives_an_erasure_that_moves_one_row_between_renamed_shards(bank, row_count):
+    job, review = Job(bank, "labels", 0), dict.fromkeys(range(10, 3 * row_count // 4, 300), 0)
+    bank.add_accounts(row_count - bank.account_count)
+    paths = write_ranges(job, range(row_count), 4, "first")
+    paths.append(job.deliver_rows("review-1", review))
+    job.check_values()
+    del job.expected[0]
+    job.deliver_rows("review-2", review)
+    write_ranges(job, range(1, row_count), 4, "second")
+    delete_files(paths)
     job.check_values()

@@ -43,8 +43,11 @@ def classify_replacement(
         return {}
     others = added.join(shards, "path_hash", "anti")
     reviews = deleted.join(sources, "path_hash", "anti")
+    # `replaced` comes from samples, which can miss a shard that passes few rows to its neighbour.
+    unsampled = earlier.filter(vanished_at=0).join(rows, "path_hash", "anti")
+    unsampled = unsampled.join(replaced, "path_hash", "anti")
     is_rewrite = (
-        shards.join(sources, "row_hash", "anti").is_empty()
+        shards.join(sources, "row_hash", "anti").join(unsampled, "row_hash", "anti").is_empty()
         and 2 * len(reviews.join(others, "row_hash", "semi")) > len(reviews)
         and not _has_kept_export(shards, rows.join(added, "path_hash", "anti"))
     )
