@@ -74,3 +74,24 @@ def test_review_survives_an_erasure_that_moves_one_row_between_renamed_shards(ba
     write_ranges(job, range(1, row_count), 4, "second")
     delete_files(paths)
     job.check_values()
+
+
+@pytest.mark.xfail(
+    reason="bank15/shifted_shards_revert_overrides: the moved row counts as new",
+    raises=AssertionError,
+    strict=True,
+)
+@pytest.mark.parametrize("target", ["new shard", "shard in a later ingest"])
+def test_override_survives_if_its_row_moves_to_a_new_or_later_shard(bank, target):
+    job = Job(bank, "labels", 0)
+    job.deliver_rows("export-0", dict.fromkeys(range(50), 1))
+    if target != "new shard":
+        job.deliver_rows("export-1", dict.fromkeys(range(50, 100), 1))
+    job.deliver_rows("overrides", {49: 0})
+    job.check_values()
+    job.deliver_rows("export-0", dict.fromkeys(range(49), 1))
+    if target != "new shard":
+        job.ingest_values()
+    job.deliver_rows("export-1", dict.fromkeys(range(49, 100), 1))
+    job.deliver_rows("overrides", {49: 0})
+    job.check_values()
