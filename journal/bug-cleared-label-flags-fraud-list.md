@@ -33,7 +33,8 @@ a bank a second regression, and labels that are shuffled only among its alerts a
 
 **Thresholds were jumps.** A model testing that change found `detector14/alert_precision_drift_flagged`, and another
 `bank15/growing_label_coverage_flagged`: where the second comparison ended, the separation fell at once, as after a shuffle. It now fades, so the
-baseline follows (`test_separation_has_no_jump_as_cleared_alerts_accumulate`). One large batch of cleared alerts can still cross the whole range.
+baseline follows (`test_separation_has_no_jump_as_cleared_alerts_accumulate`). One large batch of cleared alerts can still cross the whole range: an expected failure,
+`detector14/batch_of_cleared_alerts_flagged`.
 
 **Open,** an expected failure: `detector14/growing_fraud_list_flagged` and `sixteenth_cleared_account_flagged`. A fraud list is flagged once it has both
 8% of the accounts and 16 labels 0. Without that limit, inverted labels of a segment were missed. Left to try: odds that mark every fraud list.

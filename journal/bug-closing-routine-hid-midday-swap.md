@@ -8,3 +8,7 @@
   error of that statistic, in those slots only. It applies to pairs, roles and amounts. The script now flags 8 of 12 parts.
 - **Cost.** Beside its closed hours, a bank's fault must exceed its routine there.
 - **Test.** `test_daily_returns_before_the_closing_time_do_not_hide_a_swap_earlier_in_the_day`.
+
+**A weekly routine** still hid it (`detector14/weekly_routine_hides_midday_fault`, from a model testing that fix), because the half hours pooled all
+days. The half hours of the week now count too, from an excess of 5 standard errors. The extra error applies on every day. A monthly routine, of which a
+history has one case, was not tried. The test is `test_weekly_returns_before_the_closing_time_do_not_hide_a_swap`.

@@ -149,3 +149,18 @@ def test_fraud_list_of_a_tenth_of_the_accounts_is_not_flagged(run_round):
         labels = pl.when(is_labelled).then(is_fraud.cast(pl.Int64)).alias("label")
         flagged = list_flagged(run_round(labels, bank_count=1))
     assert flagged == []
+
+
+@pytest.mark.xfail(
+    reason="detector14/batch_of_cleared_alerts_flagged: the separation falls in one snapshot",
+    raises=AssertionError,
+    strict=True,
+)
+def test_large_batch_of_cleared_alerts_is_not_flagged(run_round):
+    is_alert = select_untypical_accounts(1000)
+    is_fraud = is_alert & (pl.int_range(pl.len()) % 10 == 0)
+    for count in (200, 900):
+        is_labelled = is_fraud | (is_alert & ((is_alert & ~is_fraud).cum_sum() <= count))
+        labels = pl.when(is_labelled).then(is_fraud.cast(pl.Int64)).alias("label")
+        flagged = list_flagged(run_round(labels, bank_count=1))
+    assert flagged == []

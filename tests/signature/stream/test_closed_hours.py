@@ -76,6 +76,19 @@ def test_daily_returns_are_no_incident_with_a_profile_of_release_0_2(tmp_path, m
     assert not any(each.flagged for each in bank.run_steps(CLOSING_STEP - 2, add_returns))
 
 
+@pytest.mark.parametrize("weekday", range(7))
+def test_weekly_returns_before_the_closing_time_do_not_hide_a_swap(tmp_path, weekday):
+    def add_returns(rows):
+        is_return = (TIME % DAY >= 12.5 * HOUR) & (weekday == TIME // DAY % 7)
+        return select_business_hours(rows).with_columns(
+            src=pl.when(is_return).then(DST).otherwise(SRC),
+            dst=pl.when(is_return).then(SRC).otherwise(DST),
+        )
+
+    bank = RunningBank(tmp_path, prepare_history=add_returns, history_days=28)
+    assert bank.run_steps(12, "swapped")[-1].flagged
+
+
 def test_daily_batch_within_the_closed_hours_is_still_a_surge(tmp_path):
     def add_batch(rows):
         batch = rows.filter((TIME % DAY).is_between(20 * HOUR, 22 * HOUR, "left"))
