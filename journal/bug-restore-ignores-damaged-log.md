@@ -1,4 +1,4 @@
-# Open: a restore drops the versions behind a damaged WAL frame
+# A restore dropped the versions behind a damaged WAL frame
 
 `operator12/restore_ignores_damaged_log`, found by a model testing restores.
 
@@ -6,7 +6,12 @@
   on an intact replica. On east it took effect at version 2 without `--discard-later-data`, and versions 3 to 7, which west held, were lost.
 - **Cause.** `_find_frame_offsets` stops at the invalid length, and `read_summary` returns the prefix as the whole log. west then reports the prefix's
   `latest_change`, so `has_later_data` is false. etcd's failure to start sets only `failures.is_damaged`, which does not make that change unknown.
-- **Open.** No fix has been attempted.
-- **Left to try.** Raise `DamagedLogError` if non-zero data follows the last frame beyond a torn tail, or count a saved head above the restored version as
-  later data. The fix cannot rely on `failures`: a restore before any start loses the versions too.
-- **Test.** `test_log_is_later_than_the_restore_of_a_lagging_replica`, a strict xfail with the damage.
+- **Same mistake elsewhere.** A zeroed sector ended the log in the same way, and so did a flipped bit in the last change's entry, its marker or its
+  record type. With a zeroed sector, etcd also truncates the log at its next start, which erases the evidence.
+- **Fix.** The reader searches beyond the last valid frame for records with a valid CRC. An entry, a later hard state and one more record cannot come
+  from one torn write, so they raise `DamagedLogError`, and the member withdraws its log. Any other unreadable data counts as a possible change.
+- **Rejected.** Calling every unreadable tail damage: a power loss at two replicas would then need a restore.
+- **Limit.** Zeros that reach the end of the log, from a frame's start, equal a rollback.
+- **Cost.** A parse reads the whole 64 MB segment: 9.6 ms instead of 1.4 ms for 200 entries (best of 20, on a busy machine). A torn tail blocks another
+  replica's restore until etcd has started on it. Two logs of three with damage before synced entries halt the commits.
+- **Tests.** `test_damaged_frame_length.py`: 7 of its 9 cases fail without the fix. The other two are the undamaged control and the torn writes.

@@ -10,7 +10,6 @@ import msgspec
 
 from fedspectra.coordinator.etcd.start_rule import BOOTSTRAP_TERM
 from fedspectra.coordinator.etcd.status import (
-    MAX_LOG_INDEX,
     UNKNOWN_HISTORY,
     EpochPosition,
     EpochTerm,
@@ -19,7 +18,7 @@ from fedspectra.coordinator.etcd.status import (
     MemberState,
     MemberStatus,
 )
-from fedspectra.coordinator.etcd.wal import LogSummary
+from fedspectra.coordinator.etcd.wal import MAX_LOG_INDEX, LogSummary
 from fedspectra.protocol.configuration import Configuration
 
 

@@ -3,10 +3,9 @@
 from typing import Literal, NamedTuple
 
 from fedspectra.coordinator.etcd.failures import FailureRecord
-from fedspectra.coordinator.etcd.wal import NO_LOG, LogPosition, LogSummary
+from fedspectra.coordinator.etcd.wal import MAX_LOG_INDEX, NO_LOG, LogPosition, LogSummary
 from fedspectra.protocol.base import Message
 
-MAX_LOG_INDEX = 2**63 - 1
 _RESTORE_TERM = 2
 """The raft term of a restore's own writes, which is that of a new cluster's first leader."""
 

@@ -6,7 +6,7 @@ etcd reports the commit index but not the last log index, and only while it runs
 import os
 import re
 import threading
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
@@ -21,6 +21,8 @@ from fedspectra.coordinator.etcd.wal_segment import (
     append_records,
     encode_message,
 )
+
+MAX_LOG_INDEX = 2**63 - 1
 
 _CHANGE_MARKERS = (b'"header_digest"', b"/fedspectra/audit/")
 """Every entry that writes the head or an audit record contains one of these."""
@@ -83,7 +85,7 @@ class LogReader:
             with paths[-1].open("rb") as file:
                 tail = os.pread(file.fileno(), 2 * _TAIL_BYTES, self._tail_offset)
             if self._tail != (paths[-1], tail.partition(ZERO_SECTOR)[0]):
-                segment = Segment(paths[-1])
+                segment = _read_last_segment(paths[-1])
                 self._summary = _summarize_log(segment, paths[:-1])
                 self._tail_offset = max(len(segment.content) - _TAIL_BYTES, 0)
                 tail = bytes(segment.content[self._tail_offset :])
@@ -154,6 +156,27 @@ def _list_segments(wal_directory: Path) -> list[Path]:
         return []
 
 
+def _read_last_segment(path: Path) -> Segment:
+    """Raise DamagedLogError if the readable frames of `path` end before data that etcd synced."""
+    segment, previous_end = Segment(path), None
+    while _has_synced_entry(segment.iter_trailing_records()):
+        if segment.offsets[-1] == previous_end:
+            raise DamagedLogError(f"{path} has synced entries behind an unreadable frame")
+        # A running etcd may have written the gap and the later records during the read.
+        previous_end, segment = segment.offsets[-1], Segment(path)
+    return segment
+
+
+def _has_synced_entry(records: Iterator[Record]) -> bool:
+    """Return whether `records` has an entry, a later hard state, and any record after that.
+
+    etcd writes a batch of entries, then at most one hard state, and syncs before its next write.
+    So no torn write leaves this sequence.
+    """
+    types = (record.record_type for record in records)
+    return ENTRY_RECORD in types and HARD_STATE_RECORD in types and next(types, None) is not None
+
+
 def _list_entries_from_removal(segment: Segment, member_id: int) -> list[Record]:
     """Return the entries of `segment` as written, from the first that removes `member_id` on."""
     indices = segment.find_frames(encode_message({2: _REMOVE_MEMBER, 3: member_id}))
@@ -214,9 +237,15 @@ def _find_entry_term(segment: Segment, log_index: int) -> int:
 
 
 def _find_latest_change(segment: Segment, end: LogPosition) -> LogPosition:
-    """Return an entry after which the log, which ends at `end`, has no `_CHANGE_MARKERS`."""
+    """Return a position after which the log, which ends at `end`, has no `_CHANGE_MARKERS`.
+
+    Unreadable data may have had one. If it follows `end`, its length in entries is unknown.
+    """
     start = max(map(segment.find_last_frame, _CHANGE_MARKERS))
+    start = max(start, segment.find_last_invalid_frame(start))
     indices = segment.list_frames(ENTRY_RECORD, max(start, 0))
+    if segment.has_trailing_data or (start >= 0 and not any(segment.iter_records(indices))):
+        return LogPosition(end.term, MAX_LOG_INDEX)
     for _, record in segment.iter_records(indices[:1]):
         position = _get_entry_position(record)
         # A leader's snapshot replaces thousands of entries, any of which may have been a change.

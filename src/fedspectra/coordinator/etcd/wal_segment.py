@@ -5,6 +5,7 @@ A segment is a sequence of frames: an 8-byte little-endian header, a protobuf `R
 """
 
 import bisect
+import itertools
 import mmap
 import re
 import struct
@@ -16,6 +17,9 @@ METADATA_RECORD, ENTRY_RECORD, HARD_STATE_RECORD, SNAPSHOT_RECORD = 1, 2, 3, 5
 ZERO_SECTOR = bytes(512)
 
 _READ_BYTES = 2**20
+_ZERO_CHUNK = bytes(_READ_BYTES)
+_RECORD_START = re.compile(rb"\x08[\x02\x03\x05]\x10")
+"""The type of an entry, hard state or snapshot record, and the tag of its CRC."""
 _FRAME_HEADER = struct.Struct("<Q")
 _NUMBER = re.compile(rb"[0-9]{1,18}")
 _SIZE_MASK = 2**56 - 1
@@ -46,15 +50,39 @@ class Segment:
         # Anonymous pages return to the system. malloc would keep a segment's 64 MB in the arena of
         # every worker thread that has read one.
         self._buffer = buffer = mmap.mmap(-1, max(size, 1))
+        self._data_end = offset = 0
         with path.open("rb") as file:
-            while chunk := file.read(min(_READ_BYTES, size - buffer.tell())):
-                if (offset := chunk.find(ZERO_SECTOR)) >= 0:
-                    buffer.write(chunk[: offset + len(ZERO_SECTOR)])
-                    break
-                buffer.write(chunk)
-        self.content = memoryview(buffer)[: buffer.tell()]
+            while chunk := file.read(min(_READ_BYTES, size - offset)):
+                if not _ZERO_CHUNK.startswith(chunk):
+                    buffer[offset : offset + len(chunk)] = chunk
+                    self._data_end = offset + len(chunk.rstrip(b"\0"))
+                offset += len(chunk)
+        zero_offset = buffer.find(ZERO_SECTOR, 0, offset)
+        end = offset if zero_offset < 0 else zero_offset + len(ZERO_SECTOR)
+        self.content = memoryview(buffer)[:end]
         self.offsets = _find_frame_offsets(self.content)
         self.frame_count = len(self.offsets) - 1
+
+    @property
+    def has_trailing_data(self) -> bool:
+        """Whether non-zero bytes follow the last frame, after a torn write or damage."""
+        return self._data_end > self.offsets[-1]
+
+    def iter_trailing_records(self) -> Iterator[Record]:
+        """Yield the valid records that follow the last valid frame, found by their first bytes."""
+        frames = self.iter_records(range(self.frame_count - 1, 0, -1))
+        start = next((self.offsets[index + 1] for index, _ in frames), 0)
+        content = memoryview(self._buffer)
+        matches = _RECORD_START.finditer(content, start + 8, self._data_end)
+        candidates = (match.start() - 8 for match in matches if match.start() % 8 == 0)
+        for offsets in itertools.pairwise(candidates):
+            if record := _decode_record(content, offsets, 1):
+                yield record
+
+    def find_last_invalid_frame(self, start: int) -> int:
+        """Return the index of the last frame from `start` on without a valid record, or -1."""
+        indices = range(self.frame_count - 1, max(start, 1) - 1, -1)
+        return next((i for i in indices if not _decode_record(self.content, self.offsets, i)), -1)
 
     def iter_records(self, indices: Iterable[int]) -> Iterator[tuple[int, Record]]:
         """Yield each of the frame `indices` that has a valid record, with that record."""
