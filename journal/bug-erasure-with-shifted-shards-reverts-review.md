@@ -5,7 +5,8 @@
 - **Symptom.** An erasure rewrote a review and then four shards of equal size under new names. On some data, the whole review was lost.
 - **Cause.** The files that a new one replaces are found by a sample of its ids, which can miss the one row from the next shard.
   That row looked like an added id, so the shards were a new export.
-- **Fix.** The test for a rewrite also accepts the rows of the other files that were deleted since the last ingest.
+- **Fix.** The test for a rewrite also accepts the rows of the other shards that were deleted since the last ingest
+  ([not those of delta files](bug-export-with-merged-delta-counts-as-copy.md)).
 - **Cost.** Three more joins when files are replaced under new names.
 - **Test.** `tests/graph/test_rewritten_shards.py::test_review_survives_an_erasure_that_moves_one_row_between_renamed_shards`.
   Of 200 seeded erasures, 4 were wrong before and none after.

@@ -1,4 +1,4 @@
-# A new review made a rewritten review override a later one
+# A new review made a rewritten review override a later one (open in part)
 
 `bank15/new_review_promotes_rewritten_review`, found by a model testing the rules for rewritten files. Release 0.2 was wrong too.
 
@@ -11,3 +11,5 @@
 - **Failed attempt.** Leaving those predecessors out of the replaced files broke 6 of 60 seeded histories of nightly exports with overrides:
   a shard that has no id of the overrides has the name of every file in its directory.
 - **Test.** `tests/graph/test_rewritten_shards.py::test_rewritten_review_stays_before_a_later_one_if_a_new_review_arrives`.
+- **Open,** an expected failure in `test_rewritten_review_stays_before_a_later_one_if_the_export_includes_a_new_review`. If the export already has
+  a value of the new review, the files equal [reissued overrides](bug-override-shards-lose-to-overwritten-export.md), and the first review wins.

@@ -1,10 +1,11 @@
 """Rewritten rows keep their position, whatever other files change in the same ingest."""
 
 import numpy as np
+import polars as pl
 import pytest
 
 from tests.graph.delivery_histories import delete_files
-from tests.graph.test_export_jobs import Job
+from tests.graph.test_export_jobs import Job, read_rows
 
 
 def write_ranges(job, keys, shard_count, name="export"):
@@ -94,4 +95,147 @@ def test_override_survives_if_its_row_moves_to_a_new_or_later_shard(bank, target
         job.ingest_values()
     job.deliver_rows("export-1", dict.fromkeys(range(49, 100), 1))
     job.deliver_rows("overrides", {49: 0})
+    job.check_values()
+
+
+def test_review_survives_an_erasure_that_empties_the_last_renamed_shard(bank):
+    job, review = Job(bank, "labels", 0), dict.fromkeys(range(10, 4000, 100), 0)
+    bank.add_accounts(4001 - bank.account_count)
+    paths = write_ranges(job, range(4000), 2, "first")
+    paths += [job.deliver_rows("first-2", {4000: 1}), job.deliver_rows("review-1", review)]
+    job.check_values()
+    del job.expected[0]
+    job.deliver_rows("review-2", review)
+    write_ranges(job, range(1, 4001), 2, "second")
+    delete_files(paths)
+    job.check_values()
+
+
+@pytest.mark.parametrize("changed_key", [500, 1500, 4000])
+def test_export_that_merges_a_small_delta_file_overrides_an_earlier_correction(bank, changed_key):
+    job, review = Job(bank, "labels", 0), dict.fromkeys(range(10, 4000, 100), 0)
+    bank.add_accounts(4001 - bank.account_count)
+    values = {key: int(key % 10 != 3) for key in range(4000)}
+    paths = [job.deliver_rows("export-1", values), job.deliver_rows("review-1", review)]
+    paths.append(job.deliver_rows("delta", {changed_key: 0}))
+    job.deliver_rows("manual", {5: 0})
+    job.check_values()
+    job.deliver_rows("export-2", values | {changed_key: 0})
+    job.deliver_rows("review-2", review)
+    delete_files(paths)
+    job.check_values()
+
+
+def replace_override_shards(job, shards):
+    """Overwrite `export.csv` with a new value for id 50, then replace its overrides by `shards`."""
+    values = {key: int(key < 40) for key in range(120)}
+    job.deliver_rows("export", values)
+    paths = [
+        job.deliver_rows(f"overrides-1-{index}", dict.fromkeys(keys, 0))
+        for index, keys in enumerate([(0, 1, 2), (3, 4, 50)])
+    ]
+    job.check_values()
+    job.deliver_rows("export", values | {50: 1})
+    for index, keys in enumerate(shards):
+        job.deliver_rows(f"overrides-2-{index}", dict.fromkeys(keys, 0))
+    delete_files(paths)
+
+
+@pytest.mark.parametrize("table", ["labels", "accounts"])
+@pytest.mark.parametrize("shards", [[(0, 1, 2, 5), (3, 4, 50)], [(0, 1, 2), (3, 4, 50), (5, 6)]])
+def test_override_shards_with_an_added_row_win_over_an_overwritten_export(bank, table, shards):
+    replace_override_shards(job := Job(bank, table, 0), shards)
+    job.check_values()
+
+
+def test_override_shards_with_an_added_row_win_over_an_earlier_correction(bank):
+    job, paths = Job(bank, "labels", 0), []
+    for day, shards in enumerate([[(0, 1, 2), (3, 4)], [(0, 1, 2, 5), (3, 4)]]):
+        job.deliver_rows("export", {key: int(key < 40 or key == 100 + day) for key in range(120)})
+        delete_files(paths)
+        paths = [
+            job.deliver_rows(f"overrides-{day}-{index}", dict.fromkeys(keys, 0))
+            for index, keys in enumerate(shards)
+        ]
+        if day == 0:
+            job.deliver_rows("manual", {3: 1})
+        job.check_values()
+
+
+@pytest.mark.xfail(
+    reason="unchanged_overrides_lose_to_overwritten_export: the files equal copies of reviews",
+    raises=AssertionError,
+    strict=True,
+)
+def test_unchanged_override_shards_win_over_an_overwritten_export(bank):
+    replace_override_shards(job := Job(bank, "labels", 0), [(0, 1, 2), (3, 4, 50)])
+    job.check_values()
+
+
+@pytest.mark.parametrize("table", ["labels", "accounts"])
+def test_last_appended_decision_wins_if_it_equals_a_removed_alert(bank, table):
+    job, alerts = Job(bank, table, 0), dict.fromkeys(range(20), 1)
+    job.deliver_rows("open", alerts)
+    path = job.deliver_rows("decisions", dict.fromkeys(range(50, 60), 1))
+    job.check_values()
+    del alerts[5]
+    job.deliver_rows("open", alerts)
+    decisions = pl.DataFrame({"account_id": [5, 5], "label": [0, 1]})
+    job.write_rows(path, pl.concat([read_rows(path), decisions]))
+    job.check_values()
+
+
+@pytest.mark.xfail(
+    reason="confirmed_alert_stays_cleared: the files equal two shards that exchange a row",
+    raises=AssertionError,
+    strict=True,
+)
+def test_cleared_alert_is_fraud_after_it_moves_to_the_confirmed_file(bank):
+    job, alerts = Job(bank, "labels", 0), dict.fromkeys(range(20), 1)
+    confirmed = dict.fromkeys(range(50, 60), 1)
+    job.deliver_rows("open", alerts)
+    job.deliver_rows("confirmed", confirmed)
+    job.deliver_rows("review", {5: 0})
+    job.check_values()
+    del alerts[5]
+    job.deliver_rows("open", alerts)
+    job.deliver_rows("confirmed", confirmed | {5: 1})
+    job.check_values()
+
+
+@pytest.mark.xfail(
+    reason="export_with_merged_delta_counts_as_copy: the files equal a compaction",
+    raises=AssertionError,
+    strict=True,
+)
+def test_export_that_merges_a_sampled_delta_file_overrides_an_earlier_correction(bank):
+    job, review = Job(bank, "labels", 0), dict.fromkeys(range(10, 30), 0)
+    values = {key: int(key < 40) for key in range(119)}
+    paths = [job.deliver_rows("export-1", values), job.deliver_rows("review-1", review)]
+    paths.append(job.deliver_rows("delta", {119: 1}))
+    job.deliver_rows("manual", {5: 0})
+    job.check_values()
+    job.deliver_rows("export-2", values | {119: 1})
+    job.deliver_rows("review-2", review)
+    delete_files(paths)
+    job.check_values()
+
+
+@pytest.mark.xfail(
+    reason="new_review_promotes_rewritten_review: the files equal reissued shards of overrides",
+    raises=AssertionError,
+    strict=True,
+)
+def test_rewritten_review_stays_before_a_later_one_if_the_export_includes_a_new_review(bank):
+    job = Job(bank, "labels", 0)
+    values, review = {key: int(key < 40) for key in range(120)}, dict.fromkeys(range(12), 0)
+    job.deliver_rows("export", values)
+    path = job.deliver_rows("reviews/part-b", review)
+    job.deliver_rows("reviews/part-c", {10: 1, 11: 1})
+    job.check_values()
+    expected = dict(job.expected)
+    job.deliver_rows("export", values | {20: 0})
+    job.move_rows([path], path.with_name("part-d.csv"))
+    job.expected = expected
+    job.deliver_rows("reviews/part-e", {20: 0, 21: 0})
     job.check_values()

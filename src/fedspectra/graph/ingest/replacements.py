@@ -46,6 +46,7 @@ def classify_replacement(
     # `replaced` comes from samples, which can miss a shard that passes few rows to its neighbour.
     unsampled = earlier.filter(vanished_at=0).join(rows, "path_hash", "anti")
     unsampled = unsampled.join(replaced, "path_hash", "anti")
+    unsampled = _select_shard_rows(unsampled, sources, rewritten, earlier)
     is_rewrite = (
         shards.join(sources, "row_hash", "anti").join(unsampled, "row_hash", "anti").is_empty()
         and 2 * len(reviews.join(others, "row_hash", "semi")) > len(reviews)
@@ -62,6 +63,20 @@ def classify_replacement(
         for file in later.join(exported, "id_hash", "semi")["path_hash"].unique():
             kinds[file] = "export"
     return kinds
+
+
+def _select_shard_rows(
+    deleted: pl.DataFrame, sources: pl.DataFrame, rewritten: pl.DataFrame, earlier: pl.DataFrame
+) -> pl.DataFrame:
+    """Return the `deleted` rows of further shards of `sources`, without those of delta files.
+
+    A shard has no id of `sources`. It was delivered with them, or has rows that `rewritten` has.
+    """
+    deleted = deleted.join(sources, "id_hash", "anti")
+    duration = _measure_delivery_seconds(pl.concat([sources[deleted.columns], deleted]), earlier)
+    if duration < _MIN_PART_INTERVAL_SECONDS:
+        return deleted
+    return deleted.join(deleted.join(rewritten, "row_hash", "semi"), "path_hash", "semi")
 
 
 def _has_kept_export(shards: pl.DataFrame, kept: pl.DataFrame) -> bool:
@@ -94,7 +109,9 @@ def _classify_shards(
     """Return what the files of `added` are together, given the `sources` among `replaced`."""
     new_rows = added.join(replaced, "row_hash", "anti")
     # A compaction that includes a correction which no ingest has read also has the earlier row.
-    lost_rows = sources.join(added, "row_hash", "anti").join(rewritten, "row_hash", "anti")
+    lost_rows = sources.join(added, "row_hash", "anti")
+    if not _has_reissued_overrides(added, sources, rewritten, replaced):
+        lost_rows = lost_rows.join(rewritten, "row_hash", "anti")
     duration = _measure_delivery_seconds(sources, earlier)
     if not new_rows.join(lost_rows, "id_hash", "semi").is_empty():
         return "export" if duration <= _MAX_EXPORT_SECONDS else None
@@ -111,6 +128,22 @@ def _classify_shards(
     if is_sharded and has_most_rows and not _has_only_alerts(added, rows):
         return "export"
     return "export" if len(added) >= MAJORITY_SHARE * len(rows) else None
+
+
+def _has_reissued_overrides(
+    added: pl.DataFrame, sources: pl.DataFrame, rewritten: pl.DataFrame, replaced: pl.DataFrame
+) -> bool:
+    """Return whether `added` has new overrides of the export `rewritten`, not copies of reviews.
+
+    That holds if `rewritten` has a new row for an id of `added`, or if a file of `added` has a new
+    row and mostly rows of the `replaced` files other than `sources`.
+    """
+    if len(rewritten.join(replaced, "row_hash", "anti").join(added, "id_hash", "semi")):
+        return True
+    overrides = replaced.join(sources, "path_hash", "anti")["row_hash"].implode()
+    edited = added.join(added.join(replaced, "row_hash", "anti"), "path_hash", "semi")
+    repeated_share = pl.col("row_hash").is_in(overrides).mean().over("path_hash")
+    return not edited.filter(repeated_share > 0.5).is_empty()
 
 
 def _select_last_deleted(replaced: pl.DataFrame) -> pl.DataFrame:

@@ -253,8 +253,13 @@ def _match_moved_rows(
         .otherwise((is_target_moved & ~is_correction) | is_source_moved)
     )
     shifted = _select_shard_pairs(pairs.filter(~is_moved), all_rows, all_earlier)
-    pairs = pl.concat([pairs.filter(is_moved), shifted])
-    return moved.join(pairs, ["path_hash", "source"], "semi").with_columns(is_moved=True)
+    shifted = moved.join(shifted, ["path_hash", "source"], "semi")
+    moved = moved.join(pairs.filter(is_moved), ["path_hash", "source"], "semi")
+    # A row that follows a new row of its id in one file is a later decision, not a shifted row.
+    new_rows = rows.join(shifted, _ID_IN_FILE, "semi")
+    new_rows = new_rows.join(pl.concat([moved, shifted]), "row", "anti")
+    decisions = shifted.join(new_rows, _ID_IN_FILE).filter(pl.col("row_right") < pl.col("row"))
+    return pl.concat([moved, shifted.join(decisions, "row", "anti")]).with_columns(is_moved=True)
 
 
 def _select_shard_pairs(
