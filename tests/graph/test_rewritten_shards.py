@@ -186,10 +186,22 @@ def test_last_appended_decision_wins_if_it_equals_a_removed_alert(bank, table):
 
 
 @pytest.mark.xfail(
-    reason="confirmed_alert_stays_cleared: the files equal two shards that exchange a row",
+    reason="confirmed_alert_stays_cleared: the files equal an alert that was confirmed",
     raises=AssertionError,
     strict=True,
 )
+def test_review_survives_a_shift_between_fraud_lists_with_unrelated_names(bank):
+    job = Job(bank, "labels", 0)
+    job.deliver_rows("north", dict.fromkeys(range(50), 1))
+    job.deliver_rows("south", dict.fromkeys(range(50, 100), 1))
+    job.deliver_rows("review", {49: 0})
+    job.check_values()
+    job.deliver_rows("north", dict.fromkeys(range(49), 1))
+    job.deliver_rows("south", dict.fromkeys(range(49, 100), 1))
+    job.expected[49] = 0
+    job.check_values()
+
+
 def test_cleared_alert_is_fraud_after_it_moves_to_the_confirmed_file(bank):
     job, alerts = Job(bank, "labels", 0), dict.fromkeys(range(20), 1)
     confirmed = dict.fromkeys(range(50, 60), 1)

@@ -272,6 +272,14 @@ def _select_shard_pairs(
     pairs = pairs.filter(pl.col("source").is_in(rows["path_hash"].unique().implode()))
     if pairs.is_empty():
         return pairs
+    # A row that leaves a list of fraud labels for a file with an unrelated name is a decision.
+    # The names of shards differ only in digits and in the last character before the extension.
+    alerts = rows.filter(pl.col("is_fraud").all().over("path_hash"))["path_hash"].unique()
+    names = pl.col("path", "path_source").str.replace_all(r"\d+|[^/.](\.[^/]*)?$", "")
+    decisions = pairs.with_columns(names).filter(
+        pl.col("path") != pl.col("path_source"), pl.col("source").is_in(alerts.implode())
+    )
+    pairs = pairs.join(decisions, ["path_hash", "source"], "anti")
     ids = earlier.filter(vanished_at=0).select("id_hash", "path_hash")
     targets = ids.filter(_has_path_of(pairs)).unique()
     sources = ids.rename({"path_hash": "source"}).join(pairs, "source", "semi").unique()
