@@ -43,6 +43,15 @@ def test_decimal_ids_of_padded_accounts_are_refused(tmp_path, suffix):
         ingest_ids(tmp_path, [PADDED_IDS], pl.Series(NUMBERS[:100]).cast(pl.String) + suffix)
 
 
+@pytest.mark.parametrize("is_update", [False, True])
+def test_misspelled_ids_at_the_end_of_a_large_part_are_refused(tmp_path, is_update):
+    padded = pl.Series(np.arange(1, 1_500_001)).cast(pl.String).str.zfill(10)
+    mixed = pl.concat([padded[:1_200_000], padded[1_200_000:].str.strip_chars_start("0")])
+    accounts, endpoints = ([padded, mixed], padded[:100]) if is_update else ([padded], mixed)
+    with pytest.raises(InputError, match="another spelling"):
+        ingest_ids(tmp_path, accounts, endpoints, account_updates=is_update)
+
+
 def test_account_updates_without_leading_zeros_are_refused(tmp_path):
     with pytest.raises(InputError, match="another spelling"):
         ingest_ids(tmp_path, [PADDED_IDS, NUMBERS[:100]], PADDED_IDS, account_updates=True)

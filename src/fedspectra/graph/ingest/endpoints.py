@@ -42,7 +42,7 @@ class EndpointChecker:
                 raise EndpointError(
                     f"{origin}: the {role} column is empty. Map another with --column."
                 )
-            self._check_spelling(transfers.select(role), origin, role, _MIN_ROW_COUNT)
+        self.check_endpoint_spelling(transfers, origin)
         # A part can be too small for `_MIN_ROW_COUNT`, but some endpoint must be an account.
         if not any(self._find_accounts(sample[role]).any() for role in ("src", "dst")):
             for role in ("src", "dst"):
@@ -58,6 +58,11 @@ class EndpointChecker:
                     f"endpoint column has only the bank's own accounts, {STATEMENT_ADVICE}"
                 )
 
+    def check_endpoint_spelling(self, transfers: pl.DataFrame, origin: str) -> None:
+        """Raise `EndpointError` for misspelled account ids in any chunk of a part."""
+        for role in ("src", "dst"):
+            self._check_spelling(transfers.select(role), origin, role, _MIN_ROW_COUNT)
+
     def check_labels(self, labels: pl.DataFrame, origin: str) -> None:
         """Raise `EndpointError` for misspelled account ids, whose labels would never apply."""
         if self._builder.accounts:
@@ -65,8 +70,11 @@ class EndpointChecker:
 
     def check_updates(self, accounts: pl.DataFrame, origin: str) -> None:
         """Raise `EndpointError` for misspelled ids, whose rows would add accounts."""
-        if self._builder.accounts and self._builder.accounts.nodes.length:
-            self._check_spelling(accounts.select("account_id"), origin, "updated", 1)
+        self._check_spelling(accounts.select("account_id"), origin, "updated", 1)
+
+    def has_accounts(self) -> bool:
+        """Return whether the builder has an account that a further part could update."""
+        return bool(self._builder.accounts and self._builder.accounts.nodes.length)
 
     def may_refuse(self, transfers: pl.DataFrame, row_counts: Sequence[int]) -> bool:
         """Return whether the parts in `transfers`, of `row_counts` rows, need a check each."""

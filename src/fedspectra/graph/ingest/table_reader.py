@@ -183,6 +183,7 @@ class TableReader:
         """Add `part` or set it aside. The builder stays valid if it has received no batch of it."""
         summaries: list[RowSummary] = []
         formats: Formats = {}
+        is_update = self._is_merged and self._endpoints.has_accounts()
         try:
             for chunk, batch in stream:
                 if batch.row_count:
@@ -190,9 +191,11 @@ class TableReader:
                         self._sub_accounts.check_ids(chunk.frame, chunk.formats, part.name)
                     if self._name == "transfers" and not formats:
                         self._endpoints.check_transfers(chunk.frame, part.name)
+                    elif self._name == "transfers":
+                        self._endpoints.check_endpoint_spelling(chunk.frame, part.name)
                     elif self._name == "labels":
                         self._endpoints.check_labels(chunk.frame, part.name)
-                    elif self._is_merged and not formats:
+                    elif is_update:
                         self._endpoints.check_updates(chunk.frame, part.name)
                     self._formats.add_file(part.name, formats := chunk.formats)
                 summaries += getattr(batch, "summaries", [RowSummary(batch.row_count)])
