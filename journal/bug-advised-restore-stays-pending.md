@@ -1,12 +1,19 @@
-# Open: the advised restores stay pending if the only intact replica lags
+# The advised restores stayed pending if the only intact replica lagged
 
 `operator12/advised_restore_stays_pending`, found by a model testing restores.
 
 - **How it showed.** east lagged at version 2, and the etcd databases of west and north were damaged. A restore on east stayed pending and named the other
   two. A restore of version 7 on west named east and north. The halt outlasted four restores. No loss was seen.
-- **Cause.** A restore on a damaged database is not `is_complete`, so it has no `discard_limit`, and `has_later_data` is true for any other log with a
-  change. The message does not say which replica has the highest version.
-- **Open.** No fix has been attempted.
-- **Left to try.** Give such a restore a `discard_limit` if its readable WAL shows that it lacks no version and no operator's change. Otherwise, name each
-  replica's latest version in the message, so that the operator can tell whose data is safe to discard.
-- **Test.** `test_lagging_replica_does_not_block_a_restore_of_the_latest_version`, a strict xfail with the damage.
+- **Cause.** A restore on a damaged database or WAL was not `is_complete`, so it had no `discard_limit`, and `has_later_data` was true for any other
+  log with a change. The message did not say which replica had the highest version, and offered to discard any of them.
+- **Fix, damaged database.** `includes_logged_changes` reads the WAL itself. The restore gets its limit if the log is readable from its first entry, has
+  the restored head and no later one, and has no audit record that the restore lacks.
+- **Fix, otherwise.** No proof exists, so there is no limit. Each restore records its versions and its number of operator changes (`RestoredContent`), and
+  the status carries them as a field that releases 0.1 and 0.2 ignore. The advice is first to restore on each replica with later data, then to repeat the
+  restore with the latest version, and only then to move `etcd/` out of those that it includes.
+- **Rejected.** A limit from a log with a gap: `operator-state` has no revision, so nothing shows that it has the changes in the gap.
+- **Limit.** A change that only a WAL has, beside a damaged database, is not recovered, because its transaction may have failed. The restore warns of it.
+  The advice does not combine one replica's log with another's files. Operator changes are compared by their number.
+- **Cost.** `state-extension` and the status have one more field. A restore on a damaged database checks the CRC of every WAL record. With a damaged WAL,
+  a purged segment or a leader's snapshot, the operator needs up to one restore per replica, two repetitions, and a move of `etcd/`.
+- **Tests.** `test_lagging_replica.py`.

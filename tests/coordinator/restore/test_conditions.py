@@ -5,13 +5,17 @@ import pytest
 
 from fedspectra.coordinator.restore import procedure, restore_replica
 from fedspectra.coordinator.restore.record import RestoreRecord, create_restore_entries
+from fedspectra.protocol.base import compute_digest
+from fedspectra.protocol.errors import InputError
 from fedspectra.protocol.manifest import WEIGHTING_RULES
 from fedspectra.protocol.operator import RestorePoint
 from tests.coordinator.cluster import run_cluster
-from tests.coordinator.restore.steps import restore_cluster, stop_cluster
+from tests.coordinator.restore.steps import back_up, restore_cluster, stop_cluster
 
 
-async def test_restore_without_a_lost_version_names_the_option_that_ends_the_halt(tmp_path, caplog):
+async def test_restore_without_a_lost_version_warns_unless_it_discards_that_version(
+    tmp_path, caplog
+):
     async with run_cluster(tmp_path, {"a": 1}, replica_count=3) as cluster:
         await cluster.run_round(0, "a")
         digest = (await cluster.run_round(1, "a")).model_digest
@@ -21,7 +25,7 @@ async def test_restore_without_a_lost_version_names_the_option_that_ends_the_hal
         for index in range(3):
             (cluster.get_data_directory(index) / "blobs" / digest).unlink(missing_ok=True)
         await restore_replica(cluster.load_config(0), 100, None)
-        assert "repeat the restore now with --discard-later-data" in caplog.text
+        assert "etcd data has version 2 cancels this restore" in caplog.text
 
         caplog.clear()
         assert (await restore_cluster(cluster, 100, discard_later_data=True)).version == 1
@@ -61,5 +65,20 @@ async def test_replica_that_lacks_several_versions_advises_another_replica(tmp_p
         for digest in digests[1:]:
             (cluster.get_data_directory(0) / "blobs" / digest).unlink()
         assert (await restore_replica(cluster.load_config(0), 100, None)).version == 1
-    assert "Restore on the replica with the newest files" in caplog.text
+    assert "run `fedspectra restore` on each other one" in caplog.text
     assert "--discard-later-data" not in caplog.text
+
+
+async def test_backup_refusal_on_a_replica_without_the_later_files_names_another_replica(tmp_path):
+    async with run_cluster(tmp_path, {"a": 1}) as cluster:
+        for version in range(4):
+            if version == 2:
+                await back_up(cluster)
+            await cluster.run_round(version, "a")
+        headers = [await cluster.replicas[0].read_header(version) for version in (2, 3, 4)]
+        await stop_cluster(cluster)
+        for header in headers:
+            digest = compute_digest(msgspec.json.encode(header))
+            (cluster.get_data_directory(0) / "blobs" / digest).unlink()
+        with pytest.raises(InputError, match=r"it lacks\. Restore on a replica that has them"):
+            await restore_replica(cluster.load_config(0), 100, tmp_path / "backup")

@@ -76,7 +76,7 @@ async def test_gap_that_the_backup_lacks_needs_the_discard_option(cluster):
 
 async def test_damaged_recent_file_drops_no_later_version(cluster):
     damage_file(cluster.data_directory / "blobs" / cluster.headers[8].manifest_digest)
-    with pytest.raises(InputError, match="would drop version 9"):
+    with pytest.raises(InputError, match=r"would drop version 9.*-data without --backup"):
         await restore_replica(cluster.load_config(0), 100, None)
 
 

@@ -199,9 +199,63 @@ def _describe_halt(statuses: Mapping[str, MemberStatus], silent_names: str, epoc
             reason += ". If that lasts, stop all and run `fedspectra restore` on an intact replica"
     if (restore := find_latest_restore(statuses)) and restore.epoch > epoch:
         later_names = [other for other, s in statuses.items() if has_later_data(s, restore)]
-        reason = _describe_later_data(later_names) if later_names else reason
+        if later_names:
+            reason = _describe_next_restore_step(statuses, restore, later_names)
+            if silent_names:
+                reason += f". But first start {silent_names}, which may have later data"
         reason = f"a restore is pending; {reason}"
     return reason
+
+
+def _describe_next_restore_step(
+    statuses: Mapping[str, MemberStatus], restore: MemberStatus, later_names: Sequence[str]
+) -> str:
+    """Return what the operator does about `later_names`, whose data keeps `restore` pending.
+
+    A restore on a replica reads all that its disk proves. So the advice discards a replica's data
+    only after a restore there has shown that `restore` includes it.
+    """
+    founder = next(name for name, status in statuses.items() if status is restore)
+    contents = {
+        name: content
+        for name in sorted({founder, *later_names})
+        if (content := statuses[name].restored_content)
+    }
+    if unread_names := sorted(set(later_names) - contents.keys()):
+        return (
+            f"{', '.join(unread_names)} may have versions or operator changes that the restore "
+            "lacks. Stop every replica, run this release's `fedspectra restore` on each of these, "
+            "and start all. Only if no restore succeeds on one, move etcd/ out of its data "
+            "directory, which discards them"
+        )
+    if (restored := contents.pop(founder, None)) is None:
+        return _describe_later_data(later_names)
+    for name, content in sorted(contents.items(), key=lambda item: item[1].version, reverse=True):
+        if restored.includes_versions(content):
+            continue
+        if content.includes_versions(restored):
+            return (
+                f"{name} has versions up to {content.version} that the restore lacks, which ends "
+                f"at version {restored.version}. Stop every replica, run `fedspectra restore` on "
+                f"{name} again, and start all"
+            )
+        return (
+            f"{name} has version {content.version} of another branch or history than version "
+            f"{restored.version} of {founder}, and a restore keeps only one. Stop every replica, "
+            "and move etcd/ out of the data directory of the one whose versions you discard"
+        )
+    name = max(contents, key=lambda name: contents[name].change_count)
+    if contents[name].change_count > restored.change_count:
+        return (
+            f"{name} has operator changes that the restore lacks. Stop every replica, copy the "
+            f"file operator-state from its data directory to that of {founder}, run `fedspectra "
+            f"restore` on {founder} again, and start all"
+        )
+    names = ", ".join(contents)
+    return (
+        f"the restore of version {restored.version} on {founder} includes all that was restorable "
+        f"on {names}. Stop {names} and move etcd/ out of the data directory there, then start all"
+    )
 
 
 def decide_rejoin(

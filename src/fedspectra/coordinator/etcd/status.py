@@ -40,6 +40,25 @@ class HistoryIds(NamedTuple):
 UNKNOWN_HISTORY = HistoryIds()
 
 
+class RestoredContent(NamedTuple):
+    """What a restore has read from its replica. It selects the operator's advice, and no more."""
+
+    version_ranges: tuple[tuple[str, int], ...]
+    """For each run of consecutive versions, newest first: the header digest of its first version,
+    and its last version. A run starts at version 0 or at a restore."""
+    change_count: int
+    """The number of audit records, without those of restores."""
+
+    @property
+    def version(self) -> int:
+        """The restored version."""
+        return self.version_ranges[0][1]
+
+    def includes_versions(self, other: "RestoredContent") -> bool:
+        """Return whether the restored version is that of `other`, or descends from it."""
+        return dict(self.version_ranges).get(other.version_ranges[0][0], -1) >= other.version
+
+
 class MemberState(Message, frozen=True, kw_only=True):
     """What the supervisor records beside etcd's data.
 
@@ -78,6 +97,8 @@ class MemberState(Message, frozen=True, kw_only=True):
     """The digest of version 0's header, which does the same for data of releases before 0.3."""
     replica_name: str | None = None
     """The replica that owns the data. None if no start has recorded it yet."""
+    restored_content: RestoredContent | None = None
+    """What the restore that created the data contains. Only its founder records it."""
 
 
 class ConfirmedDigest(NamedTuple):
@@ -156,6 +177,8 @@ class MemberStatus(
     """The Unix time that the latest of those records, or 0."""
     configuration_sequence: int = 0
     """The number of the latest configuration that the replica has saved."""
+    restored_content: RestoredContent | None = None
+    """Sent by the founder of a tentative restore, while its data holds nothing else."""
 
     @property
     def has_log(self) -> bool:
@@ -190,9 +213,9 @@ def describe_member(
     position = NO_LOG if is_damaged else log.position
     is_unknown = has_leader or data.is_damaged
     latest_change = None if is_unknown else EpochPosition(state.epoch, *log.latest_change)
-    change_time = log.latest_change_time
+    change_time, restored_content = log.latest_change_time, None
     if state.replaced_term and not (data.has_unconfirmed_change or data.has_unknown_changes):
-        change_time = 0
+        change_time, restored_content = 0, state.restored_content
         latest_change = state.replaced_change or EpochPosition(*state.replaced_term, MAX_LOG_INDEX)
     return MemberStatus(
         epoch=state.epoch,
@@ -218,4 +241,5 @@ def describe_member(
         latest_change=latest_change,
         latest_change_time=change_time,
         configuration_sequence=configuration_sequence,
+        restored_content=restored_content,
     )

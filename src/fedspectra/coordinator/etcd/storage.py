@@ -28,6 +28,7 @@ _EXTENSION_FIELDS = (
     "history_id",
     "root_digest",
     "replica_name",
+    "restored_content",
 )
 _EMPTY_FIELDS = {"replaced_change": None, "discard_limit": None}
 """The values of the fields that format 1 lacks."""

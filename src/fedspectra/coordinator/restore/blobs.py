@@ -109,7 +109,8 @@ def _check_fallback(
                 f"is {fallback.version}. Restoring it would drop version {point.version}, whose "
                 "files are intact. Pass --backup with a backup that has the blob, copy the blobs "
                 "and packs directories of another replica into this replica's data directory, or "
-                "pass --discard-later-data."
+                "restore on another replica. If no replica has the blob, pass --discard-later-data "
+                "without --backup, on the replica with the newest files."
             )
 
 

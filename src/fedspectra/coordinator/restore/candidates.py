@@ -121,6 +121,25 @@ def iterate_headers(
         digest = header.parent_header_digest
 
 
+def list_version_ranges(
+    disk: DiskStore, point: RestorePoint, audit_log: Sequence[AuditRecord]
+) -> tuple[tuple[Digest, int], ...]:
+    """Return `RestoredContent.version_ranges` for `point`, whose headers are all on `disk`."""
+    # A restore with the lowest floor skips no number, so only `audit_log` shows it.
+    published_versions = {each.stop for each in _list_skipped_ranges(audit_log, point.version)}
+    ranges: list[tuple[Digest, int]] = []
+    digest: Digest | None = point.header_digest
+    child_version = None
+    while digest and (header := read_header(disk, digest)):
+        is_same_run = (
+            child_version == header.version + 1 and child_version not in published_versions
+        )
+        last_version = ranges.pop()[1] if is_same_run else header.version
+        ranges.append((digest, last_version))
+        digest, child_version = header.parent_header_digest, header.version
+    return tuple(ranges)
+
+
 def includes_version(
     disk: DiskStore,
     point: RestorePoint,

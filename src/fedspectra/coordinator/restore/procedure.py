@@ -14,7 +14,7 @@ from fedspectra.coordinator.etcd.operations import Put
 from fedspectra.coordinator.etcd.restore_rule import can_found_restore, create_restored_state
 from fedspectra.coordinator.etcd.root_header import read_identified_data
 from fedspectra.coordinator.etcd.standalone import run_standalone_member
-from fedspectra.coordinator.etcd.status import MemberState
+from fedspectra.coordinator.etcd.status import MemberState, RestoredContent
 from fedspectra.coordinator.etcd.storage import (
     MemberStorage,
     open_member_storage,
@@ -26,6 +26,7 @@ from fedspectra.coordinator.restore.candidates import (
     add_scanned_points,
     includes_version,
     list_restore_points,
+    list_version_ranges,
     read_header,
 )
 from fedspectra.coordinator.restore.floor import compute_version_floor
@@ -34,6 +35,7 @@ from fedspectra.coordinator.restore.local_state import (
     UnreadableDataError,
     read_local_states,
 )
+from fedspectra.coordinator.restore.logged_changes import includes_logged_changes
 from fedspectra.coordinator.restore.operator_changes import (
     add_later_readmissions,
     find_amendments,
@@ -152,13 +154,21 @@ async def restore_replica(
         audit_record = _create_audit_record(config, record, point, lost_changes)
         restored_root = point.header_digest if point.version == 0 else None
         data = read_identified_data(storage, config.data_directory, restored_root)
+        is_complete = local.has_whole_log and includes_version(disk, point, local.points[0])
+        if data.log and not (local.has_whole_log or data.is_damaged or data.state.is_joining):
+            is_complete = includes_logged_changes(
+                storage.wal_directory, data.log, point, operator_state
+            )
         state = create_restored_state(
             data,
             # The time orders restores on replicas with empty disks, which know no earlier epoch.
             max(data.state.epoch + 1, time.time_ns()),
-            is_complete=local.has_whole_log and includes_version(disk, point, local.points[0]),
+            is_complete=is_complete,
             discard_later_data=discard_later_data,
         )
+        changes = {r for each in states for r in each.audit_log if r.action != "restore"}
+        version_ranges = list_version_ranges(disk, point, operator_state.audit_log)
+        state = replace(state, restored_content=RestoredContent(version_ranges, len(changes)))
         config.configuration.write_file()
         # With these, the restore can be repeated after its etcd data has been moved away.
         save_operator_state(config.data_directory, operator_state)
@@ -174,21 +184,13 @@ def _log_conditions(
 ) -> None:
     """Warn of the states of the other replicas in which the restore of `point` has no effect."""
     if local.points and local.points[0].version > point.version and not discard_later_data:
-        latest_version = local.points[0].version
-        if latest_version == point.version + 1:
-            advice = (
-                "Unless one has that version's files, repeat the restore now with "
-                "--discard-later-data"
-            )
-        else:  # Another replica may lack the latest version too, but have those before it.
-            advice = (
-                f"It may have the files of versions after {point.version}, which this replica "
-                "lacks. Restore on the replica with the newest files instead"
-            )
+        # This replica's log cannot show what the others have, so it justifies no discard.
         logger.warning(
-            "a replica whose etcd data has version %d cancels this restore. %s",
-            latest_version,
-            advice,
+            "a replica whose etcd data has version %d cancels this restore, and may have files "
+            "or later versions that this one lacks. Before you start any replica, run `fedspectra "
+            "restore` on each other one that has data. Then start all; their logs name the next "
+            "step",
+            local.points[0].version,
         )
     header = read_header(disk, point.header_digest)
     content = disk.read_blob(header.manifest_digest) if header else None
@@ -234,13 +236,20 @@ def _list_backup_candidates(
         f"the backup ends at version {backup.version}, but the data directory has "
         f"version {points[0].version}"
     )
-    advice = "Omit --backup to keep the data directory's versions, or pass --discard-later-data."
+    advice = (
+        "Omit --backup to keep the data directory's versions, or pass --discard-later-data to drop "
+        "every replica's versions after the backup."
+    )
     # The headers of the latest versions are missing on a replica that was catching up.
     head = next((each for each in points if read_header(disk, each.header_digest)), points[0])
     if head.version < backup.version and includes_version(
         disk, backup_point, head, backup_directory
     ):
-        raise InputError(f"{summary}, whose files it lacks. Pass --discard-later-data.")
+        raise InputError(
+            f"{summary}, whose files it lacks. Restore on a replica that has them, without "
+            f"--backup. Only if none has a version after {backup.version}, pass "
+            "--discard-later-data, which drops those versions on every replica."
+        )
     if not includes_version(disk, head, backup_point, backup_directory):
         raise InputError(f"{summary}, and no intact headers join them into one history. {advice}")
     if local_points and not lacks_backup_blob(disk, backup_point, backup_directory):
