@@ -22,7 +22,12 @@ from fedspectra.protocol.errors import ProtocolError
 from fedspectra.protocol.kit import NAME_PATTERN, Enrollment
 from fedspectra.protocol.operator import AuditAction, AuditRecord
 from fedspectra.protocol.wire import decode_reply
-from fedspectra.system.files import create_directory, write_atomically
+from fedspectra.system.files import (
+    add_path_to_errors,
+    create_directory,
+    is_media_error,
+    write_atomically,
+)
 
 logger = logging.getLogger(__name__)
 
@@ -47,22 +52,31 @@ def record_revocations(kit_directory: Path, audit_log: Sequence[AuditRecord]) ->
 
 def record_configuration(config: ReplicaConfig, signed: SignedConfiguration) -> None:
     """Save `signed` in the kit, unless that has a later one, or raise OSError."""
-    recorded, verify = read_recorded_configuration(config), config.configuration.verify_signature
+    recorded = read_recorded_configuration(config, ignores_transient_errors=False)
+    verify = config.configuration.verify_signature
     if recorded and verify(recorded).sequence >= verify(signed).sequence:
         return
     create_directory(directory := config.kit_directory / layout.REVOCATIONS)
     write_atomically(directory / CONFIGURATION_FILE, msgspec.json.encode(signed))
 
 
-def read_recorded_configuration(config: ReplicaConfig) -> SignedConfiguration | None:
-    """Return what `record_configuration` has saved, or None if it is missing or damaged."""
+def read_recorded_configuration(
+    config: ReplicaConfig, *, ignores_transient_errors: bool = True
+) -> SignedConfiguration | None:
+    """Return what `record_configuration` has saved, or None if it is missing or damaged.
+
+    Without `ignores_transient_errors`, a read that fails with another error than EIO raises it.
+    """
     path = config.kit_directory / layout.REVOCATIONS / CONFIGURATION_FILE
     try:
-        signed = decode_reply(path.read_bytes(), SignedConfiguration)
+        with add_path_to_errors(path):
+            signed = decode_reply(path.read_bytes(), SignedConfiguration)
         config.configuration.verify_signature(signed)
     except (FileNotFoundError, NotADirectoryError):
         return None
     except (OSError, ProtocolError) as error:
+        if isinstance(error, OSError) and not (ignores_transient_errors or is_media_error(error)):
+            raise
         logger.warning("ignoring %s: %s", path, error)
         return None
     return signed

@@ -24,6 +24,7 @@ from fedspectra.coordinator.load.monitor import LoadMonitor
 from fedspectra.coordinator.pipeline.acceptor import Acceptor
 from fedspectra.coordinator.pipeline.driver import RoundDriver
 from fedspectra.coordinator.restore import load_genesis, record_version_floor
+from fedspectra.coordinator.restore.record import read_version_floor
 from fedspectra.coordinator.revocations import RevocationMirror
 from fedspectra.coordinator.rounds.state import RoundState
 from fedspectra.coordinator.status import describe_round
@@ -34,6 +35,7 @@ from fedspectra.coordinator.storage.packing import Packer
 from fedspectra.coordinator.storage.peers import PeerFiles
 from fedspectra.coordinator.storage.recovery import Recovery
 from fedspectra.coordinator.storage.replication import ReplicatedStore
+from fedspectra.coordinator.storage.state_files import read_restore_points
 from fedspectra.coordinator.upgrade import complete_upgrade
 from fedspectra.protocol.base import ClientId, Digest
 from fedspectra.protocol.configuration import ReplicaProgress
@@ -132,7 +134,12 @@ class Replica:
                 await _retry_until_done("checking its kit", check)
                 save = partial(record_version_floor, self.config.kit_directory, self.member.gateway)
                 await _retry_until_done("recording the version floor", save)
-                revocations = RevocationMirror(self.config, self.member.gateway, self.metadata)
+                revocations = RevocationMirror(
+                    self.config,
+                    self.member.gateway,
+                    self.metadata,
+                    self._is_first_start_after_restore,
+                )
                 await _retry_until_done("checking revocations", revocations.repeat_lost_revocations)
                 tasks.create_task(revocations.run())
                 tasks.create_task(self._follow_head())
@@ -299,6 +306,16 @@ class Replica:
         if not self.metadata.is_initialized:
             content = await load_genesis(self.config, self.member.gateway)
             await genesis.initialize_cluster(content, self.metadata, self.store)
+
+    async def _is_first_start_after_restore(self) -> bool:
+        """Return whether a restore created the cluster, and this disk has no head above its floor.
+
+        `run` saves such a head only after `repeat_lost_revocations` has succeeded.
+        """
+        if (floor := await read_version_floor(self.member.gateway)) is None:
+            return False
+        points = await asyncio.to_thread(read_restore_points, self.store.disk)
+        return all(point.version <= floor for point in points)
 
     async def _drive_rounds(self) -> None:
         await complete_upgrade(self.metadata, self.config.configuration)

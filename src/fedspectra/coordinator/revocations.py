@@ -7,7 +7,7 @@ per key, named `DIGEST.BANK_ID`. That directory is still read.
 import asyncio
 import contextlib
 import logging
-from collections.abc import Collection, Sequence
+from collections.abc import Awaitable, Callable, Collection, Sequence
 from functools import partial
 from pathlib import Path
 
@@ -28,6 +28,7 @@ from fedspectra.protocol.base import ClientId, Digest, compute_digest
 from fedspectra.protocol.errors import StorageError
 from fedspectra.protocol.kit import Enrollment
 from fedspectra.protocol.operator import AuditRecord, OperatorState
+from fedspectra.system.files import is_media_error
 
 logger = logging.getLogger(__name__)
 
@@ -40,22 +41,33 @@ _WATCH_TIMEOUT = 60.0
 
 def read_revoked_keys(data_directory: Path) -> dict[Digest, ClientId]:
     """Return the digest of each key whose revocation is saved, with the bank that had it."""
-    return find_revoked_keys(_list_saved_revocations(data_directory, "", ()))
+    saved = read_saved_operator_state(data_directory)
+    return find_revoked_keys(_list_saved_revocations(data_directory, saved, "", ()))
 
 
 def list_lost_revocations(
     config: ReplicaConfig, audit_log: Sequence[AuditRecord]
 ) -> list[AuditRecord]:
     """Return the revocations in the replica's data directory and kit that `audit_log` lacks."""
-    records = _list_saved_revocations(config.data_directory, config.name, audit_log)
+    saved = read_saved_operator_state(config.data_directory)
+    return _list_missing_revocations(config, saved, audit_log)
+
+
+def _list_missing_revocations(
+    config: ReplicaConfig, saved: OperatorState | None, audit_log: Sequence[AuditRecord]
+) -> list[AuditRecord]:
+    """Like `list_lost_revocations`, with `saved` as the content of `operator-state`."""
+    records = _list_saved_revocations(config.data_directory, saved, config.name, audit_log)
     directory = config.kit_directory / layout.REVOCATIONS
     return records + _read_missing_records(directory, config.name, (*audit_log, *records))
 
 
 def _list_saved_revocations(
-    data_directory: Path, replica_name: str, audit_log: Sequence[AuditRecord]
+    data_directory: Path,
+    saved: OperatorState | None,
+    replica_name: str,
+    audit_log: Sequence[AuditRecord],
 ) -> list[AuditRecord]:
-    saved = read_saved_operator_state(data_directory)
     saved_log, known_records = saved.audit_log if saved else (), set(audit_log)
     revoked_details = {_describe_revocation(key) for key in find_revoked_keys(saved_log)}
     records = [
@@ -108,8 +120,13 @@ class RevocationMirror:
     """Keeps one replica's saved state equal to etcd's, without dropping a revocation from it."""
 
     def __init__(
-        self, config: ReplicaConfig, gateway: EtcdGateway, metadata: MetadataStore
+        self,
+        config: ReplicaConfig,
+        gateway: EtcdGateway,
+        metadata: MetadataStore,
+        is_first_start_after_restore: Callable[[], Awaitable[bool]],
     ) -> None:
+        self._is_first_start_after_restore = is_first_start_after_restore
         self._config = config
         self._gateway = gateway
         self._metadata = metadata
@@ -121,7 +138,10 @@ class RevocationMirror:
         """Repeat each saved revocation that the audit log lacks, as it may after a restore."""
         await self._metadata.write_barrier()
         audit_log = await audit.read_audit_log(self._gateway)
-        lost_records = await asyncio.to_thread(list_lost_revocations, self._config, audit_log)
+        saved = await self._read_saved_state()
+        lost_records = await asyncio.to_thread(
+            _list_missing_revocations, self._config, saved, audit_log
+        )
         revoke = partial(apply_revocations, find_revoked_keys((*audit_log, *lost_records)))
         for client_id, enrollment in self._metadata.view.state.enrollments.items():
             if revoke(enrollment) != enrollment:
@@ -147,6 +167,21 @@ class RevocationMirror:
             except (OSError, StorageError) as error:
                 logger.warning("saving the operator's changes will be repeated: %s", error)
                 await asyncio.sleep(_RETRY_DELAY)
+
+    async def _read_saved_state(self) -> OperatorState | None:
+        """Return `operator-state`. EIO counts as damage only if etcd has all its revocations."""
+        try:
+            return await asyncio.to_thread(read_saved_operator_state, self._config.data_directory)
+        except StorageError as error:
+            if not is_media_error(error.__cause__):
+                raise
+            if await self._is_first_start_after_restore():
+                raise StorageError(
+                    f"{error}. It may have revocations that the restore lacks. Move it away, and "
+                    "repeat each `revoke` that `fedspectra audit` does not list"
+                ) from error
+            logger.warning("%s. Replacing it with etcd's state", error)
+            return None
 
     async def _save_state(self) -> int:
         """Return the etcd revision that the saved state is of."""

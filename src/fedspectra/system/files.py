@@ -1,5 +1,6 @@
-"""Durable file replacement, and file locks."""
+"""Durable file replacement, read errors, and file locks."""
 
+import errno
 import fcntl
 import os
 import tempfile
@@ -50,6 +51,25 @@ def write_atomically(path: Path, content: bytes) -> None:
     """Replace `path` durably: after a crash it has either the old or the new content."""
     with replace_atomically(path) as temporary_path:
         temporary_path.write_bytes(content)
+
+
+@contextmanager
+def add_path_to_errors(path: Path) -> Iterator[None]:
+    """Add `path` to a system error without a file name, which a failed `read` raises."""
+    try:
+        yield
+    except OSError as error:
+        if error.errno and error.filename is None:
+            error.filename = str(path)
+        raise
+
+
+def is_media_error(error: BaseException | None) -> bool:
+    """Return whether `error` is EIO, as for a bad sector or a failed checksum of the file system.
+
+    Other errors, such as EMFILE, ENOMEM and EACCES, are no evidence of damage to the file.
+    """
+    return isinstance(error, OSError) and error.errno == errno.EIO
 
 
 def try_lock_file(descriptor: int) -> bool:

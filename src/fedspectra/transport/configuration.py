@@ -29,7 +29,12 @@ from fedspectra.protocol.keys import KeySet
 from fedspectra.protocol.kit import KIT_FILE, Kit, read_kit
 from fedspectra.protocol.limits import INACTIVITY_TIMEOUT
 from fedspectra.protocol.wire import decode_reply
-from fedspectra.system.files import create_directory, write_atomically
+from fedspectra.system.files import (
+    add_path_to_errors,
+    create_directory,
+    is_media_error,
+    write_atomically,
+)
 from fedspectra.transport.pool import ConnectionPool
 from fedspectra.transport.proxy import find_proxy
 
@@ -63,6 +68,7 @@ class ConfigurationStore:
     def __init__(self, kit_directory: Path, state_directory: Path | None = None) -> None:
         kit = _read_consistent_kit(kit_directory)
         self._kit_replicas, self._is_bank = kit.replicas, kit.role == "bank"
+        self._is_replica = kit.role == "replica"
         self.current = Configuration(replicas=self._kit_replicas)
         self.signed = SignedConfiguration(configuration=msgspec.json.encode(self.current).decode())
         self._kit_directory = kit_directory
@@ -107,12 +113,22 @@ class ConfigurationStore:
                 self.signed, self.current = signed, configuration
 
     def read_files(self) -> None:
-        """Adopt the saved configuration, or one that was copied into the kit."""
+        """Adopt the saved configuration, or one that was copied into the kit.
+
+        EIO counts as damage in a replica's data directory, whose file is a copy of etcd's record.
+        Any other failed read raises OSError.
+        """
         for path in {self._kit_directory / CONFIGURATION_FILE, self._path}:
             try:
-                with contextlib.suppress(FileNotFoundError, NotADirectoryError):
+                with (
+                    contextlib.suppress(FileNotFoundError, NotADirectoryError),
+                    add_path_to_errors(path),
+                ):
                     self.adopt_record(decode_reply(path.read_bytes(), SignedConfiguration))
-            except ProtocolError as error:
+            except (OSError, ProtocolError) as error:
+                is_replica_copy = self._is_replica and path.parent != self._kit_directory
+                if isinstance(error, OSError) and not (is_replica_copy and is_media_error(error)):
+                    raise
                 logger.warning("ignoring %s, which the replicas will replace: %s", path, error)
 
     def write_file(self) -> None:

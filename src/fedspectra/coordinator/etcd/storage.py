@@ -14,7 +14,13 @@ from fedspectra.coordinator.etcd.status import ConfirmedDigest, MemberData, Memb
 from fedspectra.coordinator.etcd.wal import DamagedLogError, LogReader
 from fedspectra.protocol.base import compute_digest
 from fedspectra.protocol.errors import ConfigurationError
-from fedspectra.system.files import sync_directory, try_lock_file, write_atomically
+from fedspectra.system.files import (
+    add_path_to_errors,
+    is_media_error,
+    sync_directory,
+    try_lock_file,
+    write_atomically,
+)
 
 # etcd requires `host:port` even for a Unix socket, and uses that text as the file name.
 SOCKET_NAME = "client.sock:0"
@@ -83,8 +89,16 @@ class MemberStorage:
         _write_fields(self._digest_path, {"revision": revision, "digest": digest})
 
     def read_confirmed_digest(self) -> ConfirmedDigest | None:
-        """Return the recorded revision and digest, or None if they are absent or damaged."""
-        fields = _read_fields(self._digest_path)
+        """Return the recorded revision and digest, or None if they are absent or damaged.
+
+        EIO counts as damage, because the peers' records replace this one. Other errors are raised.
+        """
+        try:
+            fields = _read_fields(self._digest_path)
+        except OSError as error:
+            if is_media_error(error):
+                return None
+            raise
         return msgspec.convert(list(fields.values()), ConfirmedDigest) if fields else None
 
     def delete_confirmed_digest(self) -> None:
@@ -101,7 +115,8 @@ class MemberStorage:
         """Return the state and the summary of the raft log. Raise OSError if a read fails."""
         state = self._read_recorded_state()
         try:
-            log = self._log_reader.read_summary()
+            with add_path_to_errors(self.wal_directory):
+                log = self._log_reader.read_summary()
         except DamagedLogError:
             return MemberData(state or MemberState(), is_damaged=True)
         is_damaged = bool(log) and (not state or self.is_foreign(state))
@@ -155,7 +170,8 @@ def _write_fields(path: Path, fields: dict[str, object]) -> None:
 def _read_fields(path: Path) -> dict[str, object] | None:
     """Return the JSON object in `path`, or None if the file is absent or fails its checksum."""
     try:
-        checksum, _, content = path.read_bytes().partition(b"\n")
+        with add_path_to_errors(path):
+            checksum, _, content = path.read_bytes().partition(b"\n")
     except FileNotFoundError:
         return None
     if checksum != compute_digest(content).encode():

@@ -171,9 +171,18 @@ class DiskStore:
         ]
 
     def read_blob(self, digest: Digest) -> bytes | None:
-        """Return the blob, or None if it is missing or damaged."""
+        """Return the blob, or None if it is missing or damaged.
+
+        Raise `StorageError` if its single file is unreadable and no pack has it.
+        """
         # The single file comes first, because it is deleted only after its pack is readable.
-        if (content := read_file(self._blob_directory / digest)) is not None:
+        try:
+            content = read_file(self._blob_directory / digest)
+        except StorageError:
+            if (content := self.packs.read_blob(digest)) is None:
+                raise
+            return content
+        if content is not None:
             if compute_digest(content) == digest:
                 return content
             logger.warning("%s does not match its digest", self._blob_directory / digest)
@@ -183,11 +192,20 @@ class DiskStore:
         """Return a version header and its ancestors, newest first, as far as they are intact.
 
         A slow disk returns fewer than `max_count`, so that a peer's request does not time out.
+        An unreadable header ends the list. Raise `StorageError` if it is the first.
         """
         deadline = time.monotonic() + _MAX_HEADER_READ_TIME
         headers: list[bytes] = []
         next_digest: Digest | None = digest
-        while next_digest and len(headers) < max_count and (content := self.read_blob(next_digest)):
+        while next_digest and len(headers) < max_count:
+            try:
+                content = self.read_blob(next_digest)
+            except StorageError:
+                if headers:
+                    break
+                raise
+            if not content:
+                break
             headers.append(content)
             next_digest = decode_message(content, VersionHeader).parent_header_digest
             if time.monotonic() > deadline:

@@ -268,10 +268,14 @@ class Recovery:
 
     def _has_version(self, version: int) -> bool:
         header_digest = self._chain.find_header_digest(version)
-        if not (content := header_digest and self._store.disk.read_blob(header_digest)):
+        try:
+            if not (content := header_digest and self._store.disk.read_blob(header_digest)):
+                return False
+            digests = decode_message(content, VersionHeader).blob_digests
+            return all(self._store.disk.read_blob(digest) is not None for digest in digests)
+        except StorageError:
+            # `_recover_version` replaces an unreadable file with a verified copy, or raises.
             return False
-        digests = decode_message(content, VersionHeader).blob_digests
-        return all(self._store.disk.read_blob(digest) is not None for digest in digests)
 
     async def _scrub_versions(self) -> None:
         """Verify a few more versions, so that damage is found before the other copies are lost."""

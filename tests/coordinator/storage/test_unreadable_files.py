@@ -1,0 +1,244 @@
+"""A file whose read fails is replaced only from another copy. Otherwise the error names it."""
+
+import asyncio
+import contextlib
+import errno
+import os
+import re
+from pathlib import Path
+
+import pytest
+
+from fedspectra.coordinator import replica as replica_module
+from fedspectra.coordinator.etcd import wal
+from fedspectra.coordinator.etcd.status import MemberState
+from fedspectra.coordinator.etcd.storage import open_member_storage
+from fedspectra.coordinator.kit_revocations import read_recorded_configuration, record_configuration
+from fedspectra.coordinator.restore import restore_replica
+from fedspectra.coordinator.storage import recovery
+from fedspectra.coordinator.storage.disk import DiskStore
+from fedspectra.coordinator.storage.state_files import read_saved_operator_state
+from fedspectra.pki import layout
+from fedspectra.protocol.configuration import CONFIGURATION_FILE
+from fedspectra.transport.configuration import ConfigurationStore
+from tests.coordinator.cluster import run_cluster
+from tests.coordinator.restore.steps import back_up, open_operator, restore_cluster, stop_cluster
+from tests.coordinator.storage import test_packs
+from tests.coordinator.storage.test_packs import use_small_packs  # noqa: F401
+from tests.polling import wait_until
+
+
+@pytest.fixture
+def inject_read_error(monkeypatch):
+    """Yield a function that fails the reads of a file's inode, or with errno 0 ends that."""
+    error_numbers, read_bytes = {}, Path.read_bytes
+
+    def read_or_fail(path):
+        if error_number := error_numbers.get((path, path.stat().st_ino)):
+            raise OSError(error_number, os.strerror(error_number))
+        return read_bytes(path)
+
+    with contextlib.ExitStack() as files:
+
+        def inject_error(path, error_number=errno.EIO):
+            files.enter_context(path.open("rb"))  # Prevents the reuse of the inode number.
+            error_numbers[path, path.stat().st_ino] = error_number
+
+        monkeypatch.setattr(Path, "read_bytes", read_or_fail)
+        monkeypatch.setattr(replica_module, "_WARNING_INTERVAL", 0.0)
+        yield inject_error
+
+
+@pytest.fixture
+def disable_packing(monkeypatch, use_small_packs):  # noqa: F811
+    monkeypatch.setattr(test_packs.packing, "UNPACKED_VERSION_COUNT", 100)
+    monkeypatch.setattr(recovery, "_SCRUB_VERSION_COUNT", 0)
+
+
+async def publish_configuration(cluster):
+    async with open_operator(cluster) as operator:
+        initial = await operator.get_configuration()
+        published = await operator.publish_configuration(initial, "renew", "", "")
+    stores = [replica.config.configuration for replica in cluster.replicas.values()]
+    await wait_until(lambda: all(store.saved_sequence == published.sequence for store in stores))
+    return published
+
+
+async def start_until_logged(cluster, index, caplog, message):
+    """Return the task of a start, which is unfinished after `message` was logged twice."""
+    start = asyncio.create_task(cluster.start_replicas(index))
+    await wait_until(lambda: caplog.text.count(message) > 1 or start.done())
+    assert not start.done()
+    return start
+
+
+@pytest.mark.usefixtures("disable_packing")
+@pytest.mark.parametrize("blob_index", [0, 1], ids=["header", "content"])
+async def test_each_replica_replaces_another_unreadable_blob(
+    tmp_path, inject_read_error, blob_index
+):
+    async with run_cluster(tmp_path, {"a": 1}, 3, staleness_limit=1) as cluster:
+        await test_packs.commit_versions(cluster)
+        expected = {}
+        for index in range(3):
+            digest, content = list(cluster.versions[index + 1].items())[blob_index]
+            expected[cluster.get_data_directory(index) / "blobs" / digest] = content
+        await wait_until(lambda: all(path.exists() for path in expected))
+        await cluster.stop_replicas(0, 1, 2)
+        for path in expected:
+            inject_read_error(path)
+        await cluster.start_replicas(0, 1, 2)
+        assert {path: path.read_bytes() for path in expected} == expected
+
+
+@pytest.mark.usefixtures("disable_packing")
+@pytest.mark.parametrize("error_number", [errno.EIO, errno.EMFILE])
+async def test_only_copy_of_a_blob_is_not_recorded_as_lost(
+    tmp_path, inject_read_error, caplog, error_number
+):
+    async with run_cluster(tmp_path, {"a": 1}, staleness_limit=1) as cluster:
+        await test_packs.commit_versions(cluster)
+        digest = (await cluster.replicas[0].read_header(1)).manifest_digest
+        await cluster.stop_replicas(0)
+        inject_read_error(path := cluster.get_data_directory(0) / "blobs" / digest, error_number)
+        start = await start_until_logged(cluster, 0, caplog, f"catching up: {path}: cannot read")
+        inject_read_error(path, 0)
+        await start
+        assert not cluster.replicas[0].store.disk.lost_names
+
+
+async def test_pack_provides_a_blob_whose_single_file_is_unreadable(tmp_path, inject_read_error):
+    async with run_cluster(tmp_path, {"a": 1}) as cluster:
+        await test_packs.commit_versions(cluster)
+        await wait_until(lambda: test_packs.is_packed(cluster, 0))
+    digest, content = next(iter(cluster.versions[1].items()))
+    (path := cluster.get_data_directory(0) / "blobs" / digest).write_bytes(content)
+    inject_read_error(path)
+    assert DiskStore(cluster.get_data_directory(0)).read_blob(digest) == content
+
+
+async def test_start_replaces_an_unreadable_digest(tmp_path, inject_read_error):
+    async with run_cluster(tmp_path, {"a": 1}, 3) as cluster:
+        await cluster.stop_replicas(0)
+        inject_read_error(path := cluster.get_data_directory(0) / "etcd" / "current" / "digest")
+        await cluster.start_replicas(0)
+        assert path.read_bytes()
+
+
+async def test_etcd_read_errors_name_the_file(tmp_path, inject_read_error, monkeypatch):
+    async with open_member_storage(tmp_path) as storage:
+        storage.write_state(MemberState())
+        storage.write_confirmed_digest(1, "digest")
+        for name, error_number, read in [
+            ("digest", errno.ENOMEM, storage.read_confirmed_digest),
+            ("state", errno.EIO, storage.read_data),
+            ("state-extension", errno.EIO, storage.read_data),
+        ]:
+            inject_read_error(path := storage.directory / "current" / name, error_number)
+            with pytest.raises(OSError, match=re.escape(f"'{path}'")):
+                read()
+            inject_read_error(path, 0)
+
+        def raise_media_error(_):
+            raise OSError(errno.EIO, os.strerror(errno.EIO))
+
+        monkeypatch.setattr(wal.LogReader, "read_summary", raise_media_error)
+        with pytest.raises(OSError, match=re.escape(str(storage.wal_directory))):
+            storage.read_data()
+
+
+@pytest.mark.xfail(
+    reason="unreadable_file_blocks_start: an unreadable member state may be intact",
+    raises=AssertionError,
+    strict=True,
+)
+async def test_replica_with_an_unreadable_member_state_rejoins(tmp_path, inject_read_error, caplog):
+    async with run_cluster(tmp_path, {"a": 1}, 3) as cluster:
+        await cluster.stop_replicas(0)
+        inject_read_error(path := cluster.get_data_directory(0) / "etcd" / "current" / "state")
+        caplog.set_level("INFO")
+        start = asyncio.create_task(cluster.start_replicas(0))
+        await wait_until(lambda: start.done() or str(path) in caplog.text)
+        await asyncio.wait([start], timeout=10)
+        assert not start.cancel()
+        start.result()
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+async def test_start_replaces_an_unreadable_operator_state_that_etcd_has(
+    tmp_path, inject_read_error, is_restored
+):
+    async with run_cluster(tmp_path, {"a": 1, "b": 1}) as cluster:
+        async with open_operator(cluster) as operator:
+            await operator.revoke("b")
+        if is_restored:
+            await stop_cluster(cluster)
+            await restore_cluster(cluster, 100)
+        await stop_cluster(cluster)
+        inject_read_error(cluster.get_data_directory(0) / "operator-state")
+        await cluster.start_replicas(0)
+        assert read_saved_operator_state(cluster.get_data_directory(0)).enrollments["b"].revoked
+
+
+async def test_transient_error_does_not_replace_the_operator_state(
+    tmp_path, inject_read_error, caplog
+):
+    async with run_cluster(tmp_path, {"a": 1}) as cluster:
+        await cluster.stop_replicas(0)
+        inject_read_error(path := cluster.get_data_directory(0) / "operator-state", errno.EMFILE)
+        start = await start_until_logged(cluster, 0, caplog, f"{path}: cannot read")
+        inject_read_error(path, 0)
+        await start
+
+
+async def test_unreadable_operator_state_keeps_a_revocation_that_the_restore_lacks(
+    tmp_path, inject_read_error, caplog
+):
+    async with run_cluster(tmp_path, {"a": 98, "b": 1}, 3) as cluster:
+        await back_up(cluster)
+        async with open_operator(cluster) as operator:
+            await operator.revoke("b")
+        directory = cluster.get_data_directory(2)
+        await wait_until(lambda: read_saved_operator_state(directory).enrollments["b"].revoked)
+        await stop_cluster(cluster, 0, 1)
+        (directory / "etcd").rename(tmp_path / "moved-etcd")
+        inject_read_error(path := directory / "operator-state")
+        await restore_replica(cluster.load_config(0), 100, tmp_path / "backup")
+        other_starts = asyncio.create_task(cluster.start_replicas(0, 1))
+        start = await start_until_logged(cluster, 2, caplog, "revocations that the restore lacks")
+        await other_starts
+        assert not cluster.replicas[0].state.enrollments["b"].revoked
+        inject_read_error(path, 0)
+        await start
+        await wait_until(lambda: cluster.replicas[0].state.enrollments["b"].revoked)
+
+
+async def test_only_a_replica_replaces_an_unreadable_configuration(tmp_path, inject_read_error):
+    async with run_cluster(tmp_path, {"a": 1}) as cluster:
+        published = await publish_configuration(cluster)
+        await cluster.stop_replicas(0)
+        inject_read_error(path := cluster.get_data_directory(0) / CONFIGURATION_FILE, errno.ENOMEM)
+        with pytest.raises(OSError, match=re.escape(str(path))):
+            cluster.load_config(0)
+        inject_read_error(path)
+        with pytest.raises(OSError, match=re.escape(str(path))):
+            ConfigurationStore(cluster.get_kit_directory("a"), path.parent)
+        await cluster.start_replicas(0)
+        await wait_until(lambda: cluster.load_config(0).configuration.current == published)
+
+
+async def test_transient_error_does_not_replace_a_later_configuration_in_the_kit(
+    tmp_path, inject_read_error
+):
+    async with run_cluster(tmp_path, {"a": 1}) as cluster:
+        config = cluster.replicas[0].config
+        await publish_configuration(cluster)
+        earlier = config.configuration.signed
+        await publish_configuration(cluster)
+        await wait_until(lambda: read_recorded_configuration(config) == config.configuration.signed)
+    path = config.kit_directory / layout.REVOCATIONS / CONFIGURATION_FILE
+    inject_read_error(path, errno.EMFILE)
+    with pytest.raises(OSError, match=re.escape(str(path))):
+        record_configuration(config, earlier)
+    inject_read_error(path, 0)
+    assert read_recorded_configuration(config) == config.configuration.signed
