@@ -4,13 +4,14 @@ import asyncio
 import contextlib
 import re
 from collections.abc import Sequence
+from functools import partial
 from typing import NamedTuple
 
 import msgspec
 
 from fedspectra.coordinator.concurrency import Signal
 from fedspectra.coordinator.etcd.gateway import EtcdError, EtcdGateway
-from fedspectra.coordinator.etcd.operations import Compare, KeyValue, Put
+from fedspectra.coordinator.etcd.operations import KeyValue, Put, create_existence_condition
 from fedspectra.protocol.operator import OPERATION_ID_PATTERN, AuditRecord
 
 _AUDIT_PREFIX = "/fedspectra/audit/"
@@ -27,21 +28,31 @@ class AuditLog:
         self.revision = 0
         """The etcd revision of the copy, or 0 before the first `refresh`."""
         self._gateway = gateway
+        self._keys: set[str] = set()
 
     async def refresh(self, *, serializable: bool = False) -> None:
         """Add the records that the member has applied since the previous call.
 
         A `serializable` read needs no majority.
         """
-        result = await self._gateway.read_range(
+        read_entries = partial(
+            self._gateway.read_range,
             _AUDIT_PREFIX,
             True,
-            min_mod_revision=self.revision + 1,
             serializable=serializable,
             require_leader=not serializable,
         )
+        result = await read_entries(min_mod_revision=self.revision + 1)
+        new_count = sum(item.key not in self._keys for item in result.items)
+        if len(self._keys) + new_count < result.key_count:
+            result = await read_entries()  # The filter omits an entry with a damaged revision.
         # A concurrent call may have added some of the items.
-        items = [item for item in result.items if item.mod_revision > self.revision]
+        items = [
+            item
+            for item in result.items
+            if item.mod_revision > self.revision or item.key not in self._keys
+        ]
+        self._keys.update(item.key for item in items)
         self.records += (records := _decode_records(items))
         self.revoked_observers |= {
             each.subject for each in records if each.action == "revoke-observer"
@@ -65,14 +76,14 @@ def create_audit_entry(operation_id: str, records: Sequence[AuditRecord]) -> Put
 async def record_operation(gateway: EtcdGateway, operation_id: str, *records: AuditRecord) -> None:
     """Mark `operation_id` as applied and add its `records`, unless the log already has it."""
     entry = create_audit_entry(operation_id, records)
-    await gateway.transact([Compare(entry.key, "version", "==", 0)], [entry])
+    await gateway.transact([create_existence_condition(entry.key)], failure=[entry])
 
 
 async def record_unchanged_version(gateway: EtcdGateway, operation_id: str, version: int) -> None:
     """Like `record_operation`, for an operation that `version` has made unnecessary."""
     entry = create_audit_entry(operation_id, ())
     result = Put(_RESULT_PREFIX + operation_id, str(version).encode())
-    await gateway.transact([Compare(entry.key, "version", "==", 0)], [entry, result])
+    await gateway.transact([create_existence_condition(entry.key)], failure=[entry, result])
 
 
 async def find_unchanged_version(gateway: EtcdGateway, operation_id: str) -> int | None:
@@ -95,6 +106,14 @@ async def read_audit_log(gateway: EtcdGateway, first_revision: int = 0) -> tuple
     """Return the records from etcd revision `first_revision` on, in commit order."""
     result = await gateway.read_range(_AUDIT_PREFIX, prefix=True, min_mod_revision=first_revision)
     return _decode_records(result.items)
+
+
+async def has_rewritten_entry(gateway: EtcdGateway, first_revision: int) -> bool:
+    """Return whether the member has overwritten an entry at `first_revision` or later."""
+    result = await gateway.read_range(
+        _AUDIT_PREFIX, prefix=True, min_mod_revision=first_revision, serializable=True
+    )
+    return any(item.version != 1 for item in result.items)
 
 
 class AuditSnapshot(NamedTuple):

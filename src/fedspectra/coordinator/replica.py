@@ -63,7 +63,9 @@ class Replica:
         self.config = config
         self.is_caught_up = False
         self.member = EtcdMember(config)
-        self.metadata = MetadataStore(self.member.gateway, config.configuration.adopt_record)
+        self.metadata = MetadataStore(
+            self.member.gateway, config.configuration.adopt_record, self.member.confirm_revision
+        )
         disk = DiskStore(config.data_directory)
         # Probes have connections of their own, so that none waits for a handshake.
         self.load = LoadMonitor(config.create_peer_pools(), disk.timer.estimate_delay)

@@ -96,7 +96,7 @@ class EtcdMember:
             await record_root_digest(config, self._storage)
             self._admission = MemberAdmission(config, self._storage, self._peers)
             self._storage_opened.set()
-            verifier = MemberVerifier(
+            self._verifier = verifier = MemberVerifier(
                 config, self._unverified_gateway, self._storage, self._peers, self.read_status
             )
             while True:
@@ -129,6 +129,11 @@ class EtcdMember:
             has_served=has_start_record(self._config.kit_directory),
             confirmed_digest=self._storage.read_confirmed_digest() if has_leader else None,
         )
+
+    async def confirm_revision(self, revision: int) -> None:
+        """Raise EtcdUnavailableError unless a majority has this member's keys at `revision`."""
+        await self._storage_opened.wait()
+        await self._verifier.confirm_revision(revision)
 
     async def relay_statuses(self) -> dict[str, MemberStatus]:
         """Return new statuses of the peers, for a replica that cannot reach them all."""

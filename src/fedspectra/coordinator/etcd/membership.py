@@ -8,7 +8,7 @@ import msgspec
 
 from fedspectra.coordinator.config import ReplicaConfig
 from fedspectra.coordinator.etcd.failures import InvalidDataError
-from fedspectra.coordinator.etcd.gateway import EtcdGateway, EtcdRejectedError
+from fedspectra.coordinator.etcd.gateway import EtcdChecksumError, EtcdGateway, EtcdRejectedError
 from fedspectra.coordinator.etcd.member_rule import (
     PLACEHOLDER_URL,
     AddPlaceholder,
@@ -17,7 +17,13 @@ from fedspectra.coordinator.etcd.member_rule import (
     has_full_quorum,
     plan_removal,
 )
-from fedspectra.coordinator.etcd.operations import Compare, Get, Put
+from fedspectra.coordinator.etcd.operations import (
+    Compare,
+    Get,
+    Put,
+    RangeResult,
+    create_existence_condition,
+)
 from fedspectra.coordinator.etcd.wal import LogPosition
 from fedspectra.coordinator.storage.metadata import read_configuration
 from fedspectra.protocol.kit import ReplicaAddress
@@ -55,7 +61,8 @@ async def remove_members(
     # By id, so that a delayed call cannot remove a later member at the same URL.
     obsolete_ids = {each.member_id for each in members if each.peer_url in obsolete_urls}
     while True:
-        record = next(iter((await gateway.read_range(_REMOVAL_KEY)).items), None)
+        basis = await gateway.read_range(_REMOVAL_KEY)
+        record = next(iter(basis.items), None)
         recorded_id = int(record.value) if record and record.value else None
         # The leader silently drops a membership change until it has applied the previous one,
         # which the write in this call ensures.
@@ -64,9 +71,8 @@ async def remove_members(
         if isinstance(step, AddPlaceholder):
             await gateway.call("cluster/member/add", {"peerURLs": [PLACEHOLDER_URL]})
             continue
-        is_unchanged = Compare(_REMOVAL_KEY, "mod", "==", record.mod_revision if record else 0)
-        write = Put(_REMOVAL_KEY, str(step.member.member_id).encode() if step else b"")
-        if not (await gateway.transact([is_unchanged], [write])).succeeded:
+        value = str(step.member.member_id).encode() if step else b""
+        if not await _record_removal(gateway, basis, value):
             continue
         if step is None:
             return members
@@ -75,6 +81,23 @@ async def remove_members(
         except EtcdRejectedError:
             if step.member in await list_members(gateway):  # Otherwise another replica was first.
                 raise
+
+
+async def _record_removal(gateway: EtcdGateway, basis: RangeResult, value: bytes) -> bool:
+    """Write `value` if the removal key is unchanged since the read `basis`, and return whether so.
+
+    Raise EtcdChecksumError if the local outcome contradicts the record that it was computed from.
+    """
+    # The operand is not the stored `mod_revision`: a damaged one would match on this member alone.
+    is_unchanged = Compare(_REMOVAL_KEY, "mod", "<", basis.revision + 1)
+    read = Get(_REMOVAL_KEY)
+    result = await gateway.transact([is_unchanged], [read, Put(_REMOVAL_KEY, value)], [read])
+    if result.succeeded != (result.ranges[0] == basis.items):
+        raise EtcdChecksumError(
+            f"the comparison of etcd key {_REMOVAL_KEY!r} with revision {basis.revision} returned "
+            f"{result.succeeded} for {result.ranges[0]}, which was {basis.items} at that revision"
+        )
+    return result.succeeded
 
 
 async def add_learner(
@@ -126,8 +149,8 @@ async def check_cluster_origin(gateway: EtcdGateway, config: ReplicaConfig, epoc
 async def ensure_history_id(gateway: EtcdGateway) -> str:
     """Return the cluster's random id, which the first caller chooses."""
     write = Put(_HISTORY_KEY, secrets.token_hex(16).encode())
-    is_absent = Compare(_HISTORY_KEY, "version", "==", 0)
-    result = await gateway.transact([is_absent], [write, Get(_HISTORY_KEY)], [Get(_HISTORY_KEY)])
+    exists = create_existence_condition(_HISTORY_KEY)
+    result = await gateway.transact([exists], [Get(_HISTORY_KEY)], [write, Get(_HISTORY_KEY)])
     return result.ranges[0][0].value.decode()
 
 

@@ -14,7 +14,9 @@ _OPERAND_FIELDS = {
     "version": "version",
     "create": "create_revision",
     "mod": "mod_revision",
+    "value": "value",
 }
+_UNUSED_VALUE = b"no key has this value"
 
 
 def append_checksum(key: bytes, value: bytes) -> bytes:
@@ -70,20 +72,34 @@ class Get:
         return {"request_range": {**key_range, "min_mod_revision": self.min_mod_revision}}
 
 
-Operation = Put | Delete | Get
+@dataclass(frozen=True, slots=True)
+class ListKeys:
+    """Read `first_key` and every key that sorts after it, with empty values."""
+
+    first_key: str
+
+    def encode_range(self) -> dict[str, Any]:
+        return {"key": self.first_key.encode(), "range_end": b"\0", "keys_only": True}
+
+    def encode(self) -> dict[str, Any]:
+        return {"request_range": self.encode_range()}
+
+
+Operation = Put | Delete | Get | ListKeys
 
 
 @dataclass(frozen=True, slots=True)
 class Compare:
     """A condition of a transaction. With `prefix`, it must hold for every key in the range.
 
-    An absent key has version, create and mod 0.
+    An absent key has version, create and mod 0, and fails every comparison of its value.
+    Each member evaluates the condition on its own database, so damage can change one's outcome.
     """
 
     key: str
-    target: Literal["version", "create", "mod"]
+    target: Literal["version", "create", "mod", "value"]
     operator: Literal["==", "!=", "<", ">"]
-    operand: int
+    operand: int | bytes
     prefix: bool = False
 
     def encode(self) -> dict[str, Any]:
@@ -93,6 +109,11 @@ class Compare:
             "result": _RESULTS[self.operator],
             _OPERAND_FIELDS[self.target]: self.operand,
         }
+
+
+def create_existence_condition(key: str) -> Compare:
+    """Return the condition that `key` exists. No field of the stored record affects its outcome."""
+    return Compare(key, "value", "!=", _UNUSED_VALUE)
 
 
 @dataclass(frozen=True, slots=True)
@@ -112,11 +133,13 @@ class RangeResult:
 
     revision: int
     items: list[KeyValue]
+    key_count: int
+    """The number of keys in the range, including those that `min_mod_revision` has omitted."""
 
 
 @dataclass(frozen=True, slots=True)
 class TransactionResult:
-    """The outcome of a transaction; `ranges` has one list for each Get of the executed branch."""
+    """The outcome of a transaction; `ranges` has one list for each read of the executed branch."""
 
     succeeded: bool
     revision: int

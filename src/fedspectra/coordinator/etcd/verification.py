@@ -130,6 +130,21 @@ class MemberVerifier:
                 logger.debug("skipping a comparison of the etcd state: %s", error)
                 await self._check_writes_are_applied()
 
+    async def confirm_revision(self, revision: int) -> None:
+        """Raise EtcdUnavailableError unless a majority has this member's keys at `revision`."""
+        majority = get_lasting_majority(self._config.configuration.current)
+        digest = await compute_state_digest(self._gateway, revision)
+
+        def is_confirmed(digests: dict[str, str]) -> bool:
+            return 1 + list(digests.values()).count(digest) >= majority
+
+        if digest == MISSING_REVISION or not is_confirmed(
+            await self._peers.call_peers("digest", str, is_confirmed, revision)
+        ):
+            raise EtcdUnavailableError(
+                f"fewer than {majority} replicas have confirmed etcd revision {revision}"
+            )
+
     async def record_full_quorum(self) -> None:
         """Record when raft's quorum has become a majority of the replicas, after a restore and
         during the addition of a fourth replica. Run until cancelled."""

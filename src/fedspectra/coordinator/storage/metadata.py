@@ -2,20 +2,23 @@
 
 Every write is one transaction that compares the revisions of three guard keys with those of the
 view that the decision was made on, and also reads whatever changed. The watch only says when
-to read again, so a lost event costs time and nothing else.
+to read again, so a lost event costs time and nothing else. The view advances only to a revision
+up to which the local member has provably evaluated every comparison as an intact member does.
 """
 
 import asyncio
 import contextlib
 import logging
 import uuid
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, replace
 from typing import NamedTuple
 
 import msgspec
 
+from fedspectra.coordinator.audit import has_rewritten_entry
 from fedspectra.coordinator.concurrency import CoalescedCall, Signal
+from fedspectra.coordinator.etcd.failures import InvalidDataError
 from fedspectra.coordinator.etcd.gateway import (
     BARRIER_KEY,
     EtcdChecksumError,
@@ -28,6 +31,7 @@ from fedspectra.coordinator.etcd.operations import (
     Delete,
     Get,
     KeyValue,
+    ListKeys,
     Operation,
     Put,
     TransactionResult,
@@ -47,6 +51,7 @@ from fedspectra.coordinator.rounds.state import (
     has_acceptance_without_update,
     has_unapplied_acceptance,
 )
+from fedspectra.coordinator.storage.guard_check import GuardChecker, KeyListing
 from fedspectra.coordinator.storage.request_size import split_by_size
 from fedspectra.protocol.base import ClientId
 from fedspectra.protocol.configuration import SignedConfiguration
@@ -69,6 +74,8 @@ _CLIENT_PREFIX = "/fedspectra/clients/"
 _HEARTBEAT_PREFIX = "/fedspectra/heartbeats/"
 _RELEASE_PREFIX = "/fedspectra/releases/"
 _GUARD_KEYS = (_HEAD_KEY, _ENROLLMENT_KEY, _INCARNATION_KEY)
+_LIST_KEYS = ListKeys(_STATE_PREFIX)
+"""Also covers the keys that `membership` compares, which sort after the state prefix."""
 
 _MIN_TIMEOUT = 1.0
 _MAX_TIMEOUT = 8.0
@@ -123,9 +130,16 @@ class MetadataStore:
     """Set once `is_initialized`."""
 
     def __init__(
-        self, gateway: EtcdGateway, adopt_configuration: Callable[[SignedConfiguration], None]
+        self,
+        gateway: EtcdGateway,
+        adopt_configuration: Callable[[SignedConfiguration], None],
+        confirm_revision: Callable[[int], Awaitable[None]],
     ) -> None:
-        """`adopt_configuration` receives each configuration before the view reaches its write."""
+        """`adopt_configuration` receives each configuration before the view reaches its write.
+
+        `confirm_revision` raises EtcdUnavailableError unless a majority has the local member's
+        keys at that revision.
+        """
         self.is_initialized = False
         self.changed = Signal()
         self.follows_records = True
@@ -136,20 +150,34 @@ class MetadataStore:
         """Returns once the view has every write that was confirmed before the call."""
         self._gateway = gateway
         self._adopt_configuration = adopt_configuration
+        self._confirm_revision = confirm_revision
+        self._guard_checker = GuardChecker(gateway, _LIST_KEYS, _RECORD_PREFIX)
+        self._listing: KeyListing | None = None
+        """The latest listing that was verified."""
+        self._enrollment_version = 0
+        self._damage: EtcdChecksumError | None = None
+        self._damage_detected = asyncio.Event()
         self._revision = 0
         self._incarnation_revision = 0
         self._apply_lock = asyncio.Lock()
         self._refresh_requested = asyncio.Event()
 
     async def run(self) -> None:
-        """Follow the other replicas' writes, until cancelled."""
+        """Follow the other replicas' writes, until cancelled.
+
+        Raise InvalidDataError if the member's database is damaged. No transaction returns then.
+        """
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self.write_barrier.run())
             tasks.create_task(self._watch_changes())
             tasks.create_task(self._refresh_on_request())
+            await self._damage_detected.wait()
+            raise InvalidDataError(f"{self._damage}. Start the replica again; it then rejoins.")
 
     async def start_incarnation(self) -> None:
         """Invalidate the acknowledgements that this replica gave before it started."""
+        # The first transaction repeats until a majority confirms it, so it must not change a guard.
+        await self._write_barrier()
         await self._transact([], [Put(_INCARNATION_KEY, b"")])
 
     def create_initialization_guard(self) -> list[Compare]:
@@ -254,7 +282,7 @@ class MetadataStore:
     async def read_heartbeats(self, *writes: Put) -> dict[str, StoredHeartbeat]:
         """Return the latest heartbeat of each replica that has written one, after `writes`."""
         reads = [Get(prefix, prefix=True) for prefix in (_HEARTBEAT_PREFIX, _RELEASE_PREFIX)]
-        heartbeats, names, _ = (await self._transact([], [*writes, *reads])).ranges
+        heartbeats, names, *_ = (await self._transact([], [*writes, *reads])).ranges
         releases = {item.mod_revision: item.value.decode() for item in names}
         return {
             item.key.removeprefix(_HEARTBEAT_PREFIX): StoredHeartbeat(
@@ -277,12 +305,14 @@ class MetadataStore:
         timeout = _MIN_TIMEOUT
         while True:
             changes = Get(_STATE_PREFIX, prefix=True, min_mod_revision=self._revision + 1)
+            reads = [changes, _LIST_KEYS]
             try:
                 async with asyncio.timeout(timeout):
-                    result = await self._gateway.transact(
-                        compare, [*operations, changes], [changes]
-                    )
-                    await self._apply_changes(result.revision, result.ranges[-1])
+                    if self._damage:
+                        raise EtcdUnavailableError(str(self._damage))
+                    with self._record_damage():
+                        result = await self._gateway.transact(compare, [*operations, *reads], reads)
+                        await self._apply_changes(result.revision, *result.ranges[-2:])
             except TimeoutError:
                 timeout = min(2 * timeout, _MAX_TIMEOUT)
             except (EtcdUnavailableError, EtcdCompactedError) as error:
@@ -291,6 +321,16 @@ class MetadataStore:
             else:
                 self.success_count += 1
                 return result
+
+    @contextlib.contextmanager
+    def _record_damage(self) -> Iterator[None]:
+        """Make an EtcdChecksumError final, because a later write can replace the damaged record."""
+        try:
+            yield
+        except EtcdChecksumError as error:
+            self._damage = self._damage or error
+            self._damage_detected.set()
+            raise
 
     async def _watch_changes(self) -> None:
         while True:
@@ -314,24 +354,51 @@ class MetadataStore:
             self._refresh_requested.clear()
             try:
                 async with asyncio.timeout(_MIN_TIMEOUT):
-                    result = await self._gateway.read_range(
-                        _STATE_PREFIX, True, min_mod_revision=self._revision + 1, serializable=True
-                    )
-                    await self._apply_changes(result.revision, result.items)
+                    with self._record_damage():
+                        await self._refresh_view()
             except (TimeoutError, EtcdUnavailableError, EtcdCompactedError) as error:
                 logger.debug("skipping a refresh; the next heartbeat repeats it: %s", error)
 
-    async def _apply_changes(self, revision: int, items: Sequence[KeyValue]) -> None:
-        """Advance to `revision`, given the keys under the state prefix that changed up to it."""
+    async def _refresh_view(self) -> None:
+        result = await self._gateway.read_range(
+            _STATE_PREFIX, True, min_mod_revision=self._revision + 1, serializable=True
+        )
+        if result.revision > self._revision:
+            listed_items = await self._gateway.list_keys(_LIST_KEYS, result.revision)
+            await self._apply_changes(result.revision, result.items, listed_items)
+
+    async def _verify_listing(self, listing: KeyListing) -> None:
+        """Return only if the member has the cluster's state at `listing.revision`."""
+        known = self._listing
+        if known and listing.revision <= known.revision:
+            return
+        is_verified = known is not None and await self._guard_checker.verify_writes(known, listing)
+        if known and is_verified and not (self.is_initialized and self.view.state.is_upgraded):
+            # Releases 0.1 and 0.2 compare the `version` of audit entries, which are not listed.
+            is_verified = not await has_rewritten_entry(self._gateway, known.revision + 1)
+        if not is_verified:
+            await self._confirm_revision(listing.revision)
+        self._listing = listing
+
+    async def _apply_changes(
+        self, revision: int, items: Sequence[KeyValue], listed_items: Sequence[KeyValue]
+    ) -> None:
+        """Advance to `revision`, given the keys under the state prefix that changed up to it,
+        and the result of `_LIST_KEYS` at it, which must not have been read before `items`."""
         async with self._apply_lock:
+            if self._damage:
+                raise EtcdUnavailableError(str(self._damage))
             if revision <= self._revision:
                 return
+            await self._verify_listing(self._guard_checker.create_listing(revision, listed_items))
             changes = {item.key: item for item in items if item.mod_revision > self._revision}
             if item := changes.get(_CONFIGURATION_KEY):
                 self._adopt_configuration(msgspec.json.decode(item.value, type=SignedConfiguration))
             if changes and (self.is_initialized or _HEAD_KEY in changes):
                 self.view = await self._create_view(revision, changes)
                 self.is_initialized = True
+                if item := changes.get(_ENROLLMENT_KEY):
+                    self._enrollment_version = item.version
                 self.changed.notify()
             if _INCARNATION_KEY in changes:
                 self._incarnation_revision = changes[_INCARNATION_KEY].mod_revision
@@ -345,8 +412,11 @@ class MetadataStore:
             state, guards = self.view.state, dict(self.view.guard_revisions)
             if _HEAD_KEY in changes:
                 state = apply_head(state, _decode_head(changes[_HEAD_KEY].value))
-        if _ENROLLMENT_KEY in changes:
+        if guard := changes.get(_ENROLLMENT_KEY):
             changed = await read_enrollments(self._gateway, revision, self._revision + 1)
+            # Each write of the guard changes one client. The filter omits a damaged revision.
+            if self.is_initialized and len(changed) != guard.version - self._enrollment_version:
+                changed = await read_enrollments(self._gateway, revision)
             state = replace(state, enrollments={**state.enrollments, **changed})
         records = [item for key, item in changes.items() if key.startswith(_RECORD_PREFIX)]
         records.sort(key=lambda item: item.mod_revision)
