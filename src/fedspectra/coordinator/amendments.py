@@ -102,7 +102,8 @@ async def _find_result(
     A restore keeps only the id, and the answer is then the latest version with `model` or `policy`.
     """
     gateway, chain = replica.member.gateway, replica.chain
-    if (records := await audit.find_operation(gateway, operation_id)) is None:
+    records = await audit.find_operation(gateway, operation_id, replica.metadata.write_barrier)
+    if records is None:
         return None
     if records:
         return int(records[0].subject.split()[1])

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import re
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
 from typing import NamedTuple
 
@@ -92,14 +92,20 @@ async def find_unchanged_version(gateway: EtcdGateway, operation_id: str) -> int
     return int(items[0].value) if items else None
 
 
-async def find_operation(gateway: EtcdGateway, operation_id: str) -> tuple[AuditRecord, ...] | None:
+async def find_operation(
+    gateway: EtcdGateway, operation_id: str, verify_member: Callable[[], Awaitable[object]]
+) -> tuple[AuditRecord, ...] | None:
     """Return the records of `operation_id`, or None if that operation has not been applied.
 
-    After a restore, an earlier operation has no records under its id.
+    After a restore, an earlier operation has no records under its id. `verify_member` returns
+    only if the member has the cluster's state: a damaged one can have an entry that no other has.
     """
     await gateway.write_barrier()
     items = (await gateway.read_range(_AUDIT_PREFIX + operation_id)).items
-    return _decode_records(items) if items else None
+    if not items:
+        return None
+    await verify_member()
+    return _decode_records(items)
 
 
 async def read_audit_log(gateway: EtcdGateway, first_revision: int = 0) -> tuple[AuditRecord, ...]:

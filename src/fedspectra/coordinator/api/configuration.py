@@ -45,7 +45,7 @@ async def put_configuration(context: ApiContext, request: Request) -> Response:
     gateway = context.replica.member.gateway
     # A change of the keys restarts etcd, so the reply must not wait for another request to it.
     while store.signed != change.signed and not await audit.find_operation(
-        gateway, change.operation_id
+        gateway, change.operation_id, metadata.write_barrier
     ):
         await metadata.changed.wait_until(
             lambda: needs_fewer_copies or metadata.view.state.head.seal is None

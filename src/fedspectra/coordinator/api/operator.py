@@ -58,9 +58,10 @@ async def put_enrollment(context: ApiContext, request: Request) -> Response:
     replica, client_id = context.replica, request.path_parameters["client_id"]
     change = decode_message(await request.read_body(), EnrollmentChange)
     new = change.enrollment
-    if await audit.find_operation(replica.member.gateway, change.operation_id) is not None:
+    gateway, verify_member = replica.member.gateway, replica.metadata.write_barrier
+    if await audit.find_operation(gateway, change.operation_id, verify_member) is not None:
         return create_json_response(new)
-    revoked_keys = find_revoked_keys(await audit.read_audit_log(replica.member.gateway))
+    revoked_keys = find_revoked_keys(await audit.read_audit_log(gateway))
 
     def apply_change(current: Enrollment | None) -> Enrollment:
         if current != new:

@@ -305,7 +305,7 @@ class MetadataStore:
         timeout = _MIN_TIMEOUT
         while True:
             changes = Get(_STATE_PREFIX, prefix=True, min_mod_revision=self._revision + 1)
-            reads = [changes, _LIST_KEYS]
+            reads: list[Operation] = [changes, _LIST_KEYS]
             try:
                 async with asyncio.timeout(timeout):
                     if self._damage:
