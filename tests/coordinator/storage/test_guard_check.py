@@ -65,6 +65,12 @@ async def damage_key(member, key, direction, field="mod_revision"):
     bit_index = (value if direction == "down" else ~value & (value + 1)).bit_length() - 1
     if bit_index >= 7 * len(encode_varint(value)):
         bit_index = 0
+    await flip_current_item(member, key, field, bit_index)
+
+
+async def flip_current_item(member, key, field, bit_index):
+    """Flip a bit of the only item under the prefix `key`, and wait until etcd returns it."""
+    [item] = (await member.gateway.read_range(key, prefix=True)).items
     # etcd reads a new item from memory until a commit and a later write. A commit can copy it.
     with contextlib.suppress(EtcdUnavailableError):
         async with asyncio.timeout(TIMEOUT):
@@ -323,3 +329,24 @@ async def test_removal_is_not_recorded_over_a_concurrent_one_with_a_damaged_revi
         await damage_key(member, "member-removal", "down")
         with pytest.raises(EtcdChecksumError):
             await membership._record_removal(member.gateway, basis, b"2")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="damage that disappears leaves no local evidence"
+)
+async def test_divergence_is_detected_after_the_flipped_bit_is_restored(tmp_path):
+    async with MemberCluster(tmp_path, 3) as cluster:
+        intact, damaged = cluster.members[0], cluster.members[1]
+        for _ in range(3):
+            await cluster.write_key(1, "key-guard", b"")
+        checker = GuardChecker(damaged.gateway, LIST_KEYS, "key-record-")
+        known = await read_listing(checker, damaged.gateway, await damaged.gateway.write_barrier())
+        is_current = Compare("key-guard", "mod", "==", known.guards["key-guard"].mod_revision)
+        await flip_current_item(damaged, "key-guard", "mod_revision", 6)
+        await intact.gateway.transact([is_current], [Put("key-guard", b"")])
+        await damaged.gateway.write_barrier()
+        await flip_current_item(damaged, "key-guard", "mod_revision", 6)
+        revision = await damaged.gateway.write_barrier()
+        listing = await read_listing(checker, damaged.gateway, revision)
+        with contextlib.suppress(EtcdChecksumError):
+            assert not await checker.verify_writes(known, listing)

@@ -80,8 +80,13 @@ class GuardChecker:
         revisions = [revision - 1] if revision == listing.revision else [revision - 1, revision]
         reads = (self._gateway.list_keys(self._operation, each) for each in revisions)
         previous, *later = map(self.create_listing, revisions, await asyncio.gather(*reads))
-        for each in later:  # This detects a decreased `mod_revision`.
+        # A guard with a decreased `mod_revision` was written after `revision`, or at it.
+        for each in later:
             _check_retained_keys(listing.guards, each.guards, revision)
+        earlier = {
+            key: item for key, item in listing.guards.items() if item.mod_revision != revision
+        }
+        _check_retained_keys(earlier, previous.guards, previous.revision)
         return previous
 
 
