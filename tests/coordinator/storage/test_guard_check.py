@@ -199,6 +199,7 @@ async def test_only_replica_resumes_after_its_guard_is_damaged(tmp_path):
 
 async def create_idle_store(replica):
     """Return a second store on the member of `replica`, which reads only when it is called."""
+    replica.metadata._damage_detected = asyncio.Event()  # The replica must not stop the member.
     store = MetadataStore(replica.member.gateway, lambda _: None, AsyncMock())
     await store._write_barrier()
     store._confirm_revision.assert_awaited_once()
@@ -211,13 +212,11 @@ async def test_record_that_the_revision_filter_omits_stops_the_view(tmp_path):
         replica = cluster.replicas[0]
         store = await create_idle_store(replica)
         await replica.metadata.append_record(replica.metadata.view, StaleRejection("a", 0))
-        async with replica.metadata._apply_lock:  # Otherwise the replica would exit first.
-            replica.metadata._record_damage = contextlib.nullcontext
-            await damage_key(replica.member, STATE_PREFIX + "batches/", "down")
-            barrier = asyncio.create_task(store._write_barrier())
-            await asyncio.wait_for(store._damage_detected.wait(), TIMEOUT)
-            assert not barrier.done()
-            barrier.cancel()
+        await damage_key(replica.member, STATE_PREFIX + "batches/", "down")
+        barrier = asyncio.create_task(store._write_barrier())
+        await asyncio.wait_for(store._damage_detected.wait(), TIMEOUT)
+        assert not barrier.done()
+        barrier.cancel()
 
 
 async def test_enrollment_that_the_revision_filter_omits_reaches_the_view(tmp_path):
@@ -280,9 +279,8 @@ async def test_audit_entry_that_an_earlier_release_rewrites_needs_a_majority(tmp
         await write_entry()
         await store._write_barrier()
         store._confirm_revision.assert_not_awaited()
-        async with cluster.replicas[0].metadata._apply_lock:
-            await damage_key(member, entry.key, "down", "version")
-            assert (await write_entry()).succeeded
+        await damage_key(member, entry.key, "down", "version")
+        assert (await write_entry()).succeeded
         await store._write_barrier()
         store._confirm_revision.assert_awaited_once()
 
