@@ -11,7 +11,6 @@ from tests.coordinator.cluster import run_cluster
 EXIT_TIMEOUT = 20
 
 
-@pytest.mark.xfail(reason="the replica keeps running", strict=True, raises=AssertionError)
 @pytest.mark.parametrize("is_recreated", [False, True])
 async def test_replica_exits_and_rejoins_after_its_directory_is_emptied(tmp_path, is_recreated):
     async with run_cluster(tmp_path, {"a": 1}, replica_count=3) as cluster:

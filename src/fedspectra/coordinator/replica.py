@@ -116,6 +116,8 @@ class Replica:
             return f"{self.config.name} waits for its etcd member: {self.member.waiting_reason}"
         if not self.health.has_majority:
             return f"{self.config.name} has no contact with a majority"
+        if self.chain.halt_reason:
+            return f"{self.config.name} cannot start: {self.chain.halt_reason}"
         return f"{self.config.name} is catching up"
 
     async def run(self) -> None:
@@ -125,6 +127,7 @@ class Replica:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(follow_configuration(self.config, lambda: self.is_ready))
                 tasks.create_task(self.member.run())
+                tasks.create_task(self.member.monitor_directory())
                 await self.member.wait_until_ready()
                 tasks.create_task(self.metadata.run())
                 await self.metadata.start_incarnation()
@@ -245,6 +248,7 @@ class Replica:
                 self._list_unwritable_replicas(),
                 self.member.has_quota_alarm,
                 self.store.disk.lost_names,
+                self.driver.lost_segment,
             ),
             replicas=replicas,
             clients=clients,

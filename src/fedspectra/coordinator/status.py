@@ -9,6 +9,10 @@ from fedspectra.protocol.base import ClientId
 from fedspectra.protocol.policy import MIN_QUORUM_PERCENT, RoundPolicy
 from fedspectra.protocol.status import QUOTA_REASON, RoundStatus
 
+LOST_SEGMENT_ADVICE = (
+    "Put an intact copy of that file into a replica's data directory, or else stop the replicas "
+    "and run `fedspectra restore`, which drops the updates of this round."
+)
 _NAMED_CLIENT_COUNT = 10
 _UNTRAINED_TEXTS = {
     "failed": "Training has failed, and counts toward no quorum, at",
@@ -25,11 +29,12 @@ def describe_round(
     unwritable_replicas: Sequence[str] = (),
     has_quota_alarm: bool = False,
     lost_digests: Container[str] = (),
+    lost_segment: str | None = None,
 ) -> RoundStatus:
     """Return the status of the round in `state`, `elapsed` seconds after its start.
 
     `unwritable_replicas` are those whose failing disks leave too few replicas to store a file.
-    `lost_digests` are the files that no replica has.
+    `lost_digests` are the blobs that no replica has, and `lost_segment` is such a file of updates.
     """
     counts, enrolled = state.account_counts, max(state.enrolled_account_count, 1)
     missing = sorted(counts.keys() - state.updates.keys(), key=lambda key: (-counts[key], key))
@@ -50,6 +55,9 @@ def describe_round(
     header = state.head.header
     inputs = {"detector": header.detector_state_digest, "optimizer": header.optimizer_state_digest}
     lost_inputs = [name for name, digest in inputs.items() if digest in lost_digests]
+    lost_clients = sorted(
+        key for key, (batch, _) in state.updates.items() if batch.segment == lost_segment
+    )
     if has_quota_alarm:
         reason = QUOTA_REASON
     elif not has_majority:
@@ -66,6 +74,12 @@ def describe_round(
             f"The round cannot be aggregated, because no replica has the {lost_inputs[0]} state of "
             f"version {header.version}. Stop the replicas, and run `fedspectra restore` with "
             "--backup if a backup has that file, or else with --discard-later-data."
+        )
+    elif phase == "aggregating" and lost_clients:
+        reason = (
+            "The round cannot be aggregated, because no replica has an intact copy of "
+            f"segments/{lost_segment}, with the accepted update of {name_clients(lost_clients)}. "
+            f"{LOST_SEGMENT_ADVICE}"
         )
     elif phase == "aggregating":
         reason = f"The round is sealed, and its {len(state.updates)} updates are being aggregated."

@@ -7,7 +7,6 @@ from tests.coordinator.restore.steps import restore_cluster, stop_cluster
 from tests.polling import wait_until
 
 
-@pytest.mark.xfail(reason="the status names no cause", strict=True, raises=AssertionError)
 @pytest.mark.parametrize("recovery", ["copy", "restore"])
 async def test_status_and_log_name_a_lost_update(tmp_path, caplog, recovery):
     async with run_cluster(tmp_path, {"a": 1, "b": 1}, replica_count=3) as cluster:

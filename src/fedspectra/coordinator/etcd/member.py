@@ -8,6 +8,7 @@ the same state. Monitoring: a failure leads back to admission.
 import asyncio
 import contextlib
 import logging
+import os
 import random
 
 import aiohttp
@@ -29,7 +30,7 @@ from fedspectra.coordinator.markers import (
     write_consortium_marker,
     write_start_record,
 )
-from fedspectra.protocol.errors import unwrap_exception_group
+from fedspectra.protocol.errors import StorageError, unwrap_exception_group
 from fedspectra.protocol.status import QUOTA_REASON
 
 logger = logging.getLogger(__name__)
@@ -38,6 +39,7 @@ POLL_INTERVAL = 0.1
 MAX_ADMISSION_INTERVAL = 0.25
 RESTART_BACKOFF = 1.0
 MAX_STATUS_FAILURES = 5
+DIRECTORY_CHECK_INTERVAL = 0.5
 
 
 class _PeerKeysChangedError(Exception):
@@ -110,6 +112,19 @@ class EtcdMember:
                 except (InvalidDataError, EtcdError, OSError) as error:
                     await self._handle_failure(error)
 
+    async def monitor_directory(self) -> None:
+        """Raise StorageError once the directory that `run` has locked is no longer at its path.
+
+        Only a start creates and locks the directories, and verifies the files in them.
+        """
+        await self._storage_opened.wait()
+        while not await asyncio.to_thread(self._is_directory_replaced):
+            await asyncio.sleep(DIRECTORY_CHECK_INTERVAL)
+        raise StorageError(
+            f"{self._storage.directory} was deleted or replaced while the replica was running. "
+            "Start the replica again; it then rejoins."
+        )
+
     async def read_status(self) -> MemberStatus:
         """Return the member's status. Raise OSError if its directory cannot be read."""
         await self._storage_opened.wait()
@@ -146,6 +161,13 @@ class EtcdMember:
             self._stop_requested.set()
             async with self._process_lock:
                 pass
+
+    def _is_directory_replaced(self) -> bool:
+        storage = self._storage
+        try:
+            return not os.path.samestat(os.fstat(storage.descriptor), storage.directory.stat())
+        except OSError as error:  # A restart would not end a read error.
+            return isinstance(error, FileNotFoundError)
 
     async def _wait_for_admission(self) -> list[str]:
         """Return the flags to start etcd with."""

@@ -29,9 +29,10 @@ from fedspectra.coordinator.rounds.state import (
     create_reopened_head,
     create_sealed_head,
 )
+from fedspectra.coordinator.status import LOST_SEGMENT_ADVICE
 from fedspectra.coordinator.storage.chain import VersionChain
 from fedspectra.coordinator.storage.metadata import MetadataStore, StateView
-from fedspectra.coordinator.storage.replication import ReplicatedStore
+from fedspectra.coordinator.storage.replication import LostSegmentError, ReplicatedStore
 from fedspectra.coordinator.storage.totals import TotalsFiles
 from fedspectra.protocol.errors import StorageError, UnavailableError
 
@@ -72,6 +73,8 @@ class RoundDriver:
         health: HealthMonitor,
     ) -> None:
         self.clock = RoundClock(chain, health.get_max_commit_age)
+        self.lost_segment: str | None = None
+        """The segment that no replica had, if that is why the latest aggregation failed."""
         self._active_round: int | None = None
         self._has_failed = False
         self._result: _RoundResult | None = None
@@ -109,9 +112,14 @@ class RoundDriver:
                     # If another replica has committed the round, its segments may have expired.
                     await self._metadata.write_barrier()
                     if self._metadata.view.state.version == version:
-                        self._has_failed = True
-                        logger.warning("the aggregation will be repeated: %s", error)
+                        self._record_failure(error)
                         await asyncio.sleep(_RETRY_DELAY)
+
+    def _record_failure(self, error: Exception) -> None:
+        self._has_failed = True
+        self.lost_segment = error.segment if isinstance(error, LostSegmentError) else None
+        advice = f". {LOST_SEGMENT_ADVICE}" if self.lost_segment else ""
+        logger.warning("the aggregation will be repeated: %s%s", error, advice)
 
     async def _take_step(self) -> None:
         basis = self._metadata.view
@@ -159,6 +167,7 @@ class RoundDriver:
         if not (result := self._result) or result.head_revision != basis.head_revision:
             content, totals = await self._aggregator.aggregate_round(state, seal, parent)
             result = self._result = _RoundResult(basis.head_revision, content, totals)
+            self.lost_segment = None
         if result.unstored_publication:
             # Each new `committed_at` makes new files, so a stalled round repeats the old ones.
             await self._store_files(result.unstored_publication, result)

@@ -18,6 +18,7 @@ from fedspectra.coordinator.concurrency import Signal
 from fedspectra.coordinator.rounds.admission import CountedUpdate
 from fedspectra.coordinator.rounds.records import Head
 from fedspectra.coordinator.rounds.sealing import PUNCTUAL_STALENESS
+from fedspectra.coordinator.storage.lost_headers import recover_parent_header
 from fedspectra.coordinator.storage.pack_format import DIGEST_BYTES, Link
 from fedspectra.coordinator.storage.replication import BlobNotFoundError, ReplicatedStore
 from fedspectra.detection.explanation import find_monitoring_limit
@@ -104,6 +105,8 @@ class VersionChain:
         """`entries` covers all but this many of the oldest versions."""
         self.min_known_base_version = 0
         """A lost manifest may have counted or excluded an update on an earlier base."""
+        self.halt_reason: str | None = None
+        """Names the lost header that `advance` needs and cannot rebuild, and the recovery."""
         self.entries_extended = Signal()
         self.advanced = Signal()
         self._rounds = array("q")
@@ -118,7 +121,7 @@ class VersionChain:
             return
         links = await self._read_new_links(head)
         header_content, model, (policy, latest_entries) = await asyncio.gather(
-            self._store.read_blob(head.header_digest),
+            self._read_head_header(head),
             self._store.read_blob(head.header.model_digest),
             self._read_latest_outline(head.header),
         )
@@ -214,6 +217,12 @@ class VersionChain:
             raise RejectedError(
                 "not_found", f"version {version} does not exist; the latest is {self.versions[-1]}"
             )
+        try:
+            return await self._store.read_blob(digest)
+        except BlobNotFoundError:
+            index = bisect.bisect_right(self.versions, version)
+            if not await self._recover_parent_header(self.get_header_digest(index)):
+                raise
         return await self._store.read_blob(digest)
 
     async def read_header(self, version: int) -> VersionHeader:
@@ -374,11 +383,38 @@ class VersionChain:
                 continue
             if not contents:
                 max_count = max(links[-1].version - end_version - 1, 1)
-                contents.extend(await self._store.read_headers(digest, max_count))
+                try:
+                    contents.extend(await self._store.read_headers(digest, max_count))
+                except BlobNotFoundError as error:
+                    await self._read_head_header(head)  # It may be the child, and lost too.
+                    if await self._recover_parent_header(links[-1].header_digest):
+                        continue
+                    self.halt_reason = _describe_lost_header(digest, links[-1].version)
+                    raise BlobNotFoundError(self.halt_reason) from error
             header = decode_message(contents.popleft(), VersionHeader)
             links.append(Link(header.version, header.round, digest))
             digest = header.parent_header_digest
+        self.halt_reason = None
         return links[::-1]
+
+    async def _read_head_header(self, head: Head) -> bytes:
+        """Return the bytes of `head.header`. If no replica has them, store those of etcd's copy."""
+        try:
+            return await self._store.read_blob(head.header_digest)
+        except BlobNotFoundError:
+            content = msgspec.json.encode(head.header)
+            if compute_digest(content) != head.header_digest:
+                raise
+        await asyncio.to_thread(self._store.disk.write_blob, head.header_digest, [content])
+        return content
+
+    async def _recover_parent_header(self, child_digest: Digest) -> bool:
+        """Return whether the parent of the header `child_digest` was rebuilt and stored."""
+        try:
+            content = await self._store.read_blob(child_digest)
+        except BlobNotFoundError:
+            return False
+        return await recover_parent_header(self._store, decode_message(content, VersionHeader))
 
     async def _read_outline(self, header: VersionHeader) -> tuple[Policy, dict[ClientId, Entry]]:
         """Return a manifest's policy and entries, without decoding the scores."""
@@ -400,6 +436,16 @@ class VersionChain:
                 round(math.expm1(min(size, 40))) if (size := outline.scores.accounts) else None,
             )
         return manifest.policy, entries
+
+
+def _describe_lost_header(digest: Digest, child_version: int) -> str:
+    return (
+        f"no replica has the header {digest} of the version before {child_version}, and the "
+        "manifests do not suffice to rebuild it. Copy the files in a backup's blobs directory into "
+        "that of a replica, which loses no version. If no backup has them and every replica "
+        "reports this, stop the replicas and run `fedspectra restore --discard-later-data`, which "
+        "drops all versions from the oldest lost header on"
+    )
 
 
 def _has_parent_policy(header: VersionHeader, parent: VersionHeader) -> bool:

@@ -24,6 +24,14 @@ _CONCURRENT_PACK_RECOVERIES = 4
 _TYPICAL_PACK_BYTES = 64 << 20
 
 
+class LostSegmentError(BlobNotFoundError):
+    """No replica has an intact copy of `segment`."""
+
+    def __init__(self, segment: str, message: str) -> None:
+        super().__init__(message)
+        self.segment = segment
+
+
 class ReplicatedStore:
     """This replica's disk and its peers'."""
 
@@ -127,13 +135,16 @@ class ReplicatedStore:
             return content if content and is_intact_segment(batch, content) else None
 
         async with self._segment_recoveries:
-            await self._read_file(
-                f"/peer/segments/{batch.segment}",
-                read_copy,
-                partial(is_intact_segment, batch),
-                partial(self.disk.write_segment, batch.segment),
-                sum(stored.length for stored in batch.updates),
-            )
+            try:
+                await self._read_file(
+                    f"/peer/segments/{batch.segment}",
+                    read_copy,
+                    partial(is_intact_segment, batch),
+                    partial(self.disk.write_segment, batch.segment),
+                    sum(stored.length for stored in batch.updates),
+                )
+            except BlobNotFoundError as error:
+                raise LostSegmentError(batch.segment, str(error)) from error
 
     async def _store_files(
         self,
