@@ -12,4 +12,5 @@ Found by a model testing the replicas.
 - **Rejected.** Starting with a gap. A replica checks each bank's known version against its index of the headers. Below a gap it could
   not tell its own history from another, so it would have to accept both or halt on both.
 - **Cost.** After such a loss, one read of each blob of up to 4 KB and of each pack's last header.
-- **Tests.** `tests/coordinator/storage/test_lost_headers.py`; the last is expected to fail.
+- **Tests.** `tests/coordinator/storage/test_lost_headers.py`; the last is expected to fail. The dashboard's test of an omitted version now
+  also deletes that version's manifest, because its header would be rebuilt.

@@ -52,7 +52,11 @@ async def test_version_without_its_files_is_omitted_and_not_shown_as_an_absence(
         await (replica := cluster.replicas[0]).synchronize()
         await copy_all_versions(replica)
         await replica.read_incidents()
-        digests = (replica.chain.get_header_digest(1), replica.chain.latest.header.manifest_digest)
+        digests = (
+            replica.chain.get_header_digest(1),
+            (await replica.read_header(1)).manifest_digest,  # Otherwise the header is rebuilt.
+            replica.chain.latest.header.manifest_digest,
+        )
         await cluster.stop_replicas(*range(1, replica_count))
         for digest in digests:
             (cluster.get_data_directory(0) / "blobs" / digest).unlink()
