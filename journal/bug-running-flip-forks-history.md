@@ -22,6 +22,8 @@
 
 - **Cost.** Each transaction returns the keys of the open round. Each refresh takes one more local read, and so does each transaction beside
   0.1 or 0.2. Each write of a guard takes up to two. A start takes one more comparison of digests. A sole replica now exits once after such a flip.
+  With 1,000 clients (`python -m benchmarks.coordinator --quick --no-flower`, 32 idle cores, 3 runs each), the median round took 1.08 s before
+  (1.02 to 1.12) and 1.08 s after (1.04 to 1.08).
 - **Test.** `tests/coordinator/storage/test_guard_check.py`. Its seeded test flips each bit of each number in random histories. It found a gap in the
   first version of the fix: a decreased `mod_revision` of one of two guards that one transaction wrote.
 - **Open.** A bit that flips back between another replica's transaction and this replica's next one leaves no local evidence. Only a round trip
