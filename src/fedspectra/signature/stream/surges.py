@@ -1,10 +1,9 @@
 """Slots with far more rows than usual, in which business can change the mix of payments."""
 
 import numpy as np
-from msgspec.structs import replace
+from numpy.lib.stride_tricks import sliding_window_view
 
 from fedspectra.arrays import BoolArray, Float64Array
-from fedspectra.protocol.evidence import SLOTS_PER_DAY
 from fedspectra.signature.stream.calendar import Calendar
 from fedspectra.signature.stream.moments import Moments
 
@@ -12,9 +11,6 @@ _SURGE_MULTIPLE = 1.8
 _LEVEL_UPDATE_RATE = 0.3
 _MAX_SURGE_SLOT_COUNT = 36
 """A jump in volume that lasts longer is the new level."""
-_NEIGHBOR_OFFSETS = np.arange(_MAX_SURGE_SLOT_COUNT + 1) - _MAX_SURGE_SLOT_COUNT // 2
-_NEIGHBOR_SLOTS = (_NEIGHBOR_OFFSETS[:, None] + np.arange(SLOTS_PER_DAY)) % SLOTS_PER_DAY
-"""`[offset, slot]`: the slots of the day within 90 minutes of each slot."""
 _MAX_CLOSED_SHARE = 0.1
 """Slots with less than this share of the adjacent sustained row count are closed hours."""
 _MIN_PAIR_SURGE = 0.175
@@ -33,10 +29,10 @@ def predict_base_counts(calendar: Calendar, edges: Float64Array) -> Float64Array
     It is the lowest count of `calendar` within 90 minutes. Beside closed hours, it is the highest
     count that is sustained for over `_MAX_SURGE_SLOT_COUNT` slots that include the slot.
     """
-    lowest = calendar.row_counts.take(_NEIGHBOR_SLOTS, axis=1).min(axis=1)
-    sustained = lowest.take(_NEIGHBOR_SLOTS, axis=1).max(axis=1)
-    row_counts = np.where(lowest < _MAX_CLOSED_SHARE * sustained, sustained, lowest)
-    return replace(calendar, row_counts=row_counts).predict_row_counts(edges)
+    counts = calendar.select_neighbor_counts(edges, _MAX_SURGE_SLOT_COUNT)
+    minima = sliding_window_view(counts, _MAX_SURGE_SLOT_COUNT + 1, axis=1).min(axis=2)
+    lowest, sustained = minima[:, _MAX_SURGE_SLOT_COUNT // 2], minima.max(axis=1)
+    return np.where(lowest < _MAX_CLOSED_SHARE * sustained, sustained, lowest)
 
 
 def find_boundary_slots(calendar: Calendar | None, edges: Float64Array) -> BoolArray:

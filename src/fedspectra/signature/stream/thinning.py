@@ -101,7 +101,7 @@ def tabulate_slots(counts: Float64Array, edges: Float64Array, calendar: Calendar
     """Return a row per slot between `edges`: its `counts`, the rows that `calendar` predicts, and
     1 if a fall may begin there. `counts` is `[class, slot]`: rows by direction and amount."""
     usual_counts = calendar.predict_row_counts(edges)
-    is_busy = (usual_counts >= calendar.row_counts.mean() / 4) & ~is_night(edges[:-1])
+    is_busy = (usual_counts >= calendar.cycles.mean() / 4) & ~is_night(edges[:-1])
     # A batch can end earlier than usual.
     is_level = calendar.predict_lowest_counts(edges) >= usual_counts / 2
     return np.vstack([counts, usual_counts * np.diff(edges) / SLOT_SECONDS, is_busy & is_level]).T
