@@ -38,6 +38,13 @@ def add_returns(rows):
     )
 
 
+def swap_rows(rows, is_swapped):
+    return rows.with_columns(
+        src=pl.when(is_swapped).then(DST).otherwise(SRC),
+        dst=pl.when(is_swapped).then(SRC).otherwise(DST),
+    )
+
+
 def list_closed_hours(bank):
     return [hour for each in bank.report.feed.closed_hours for hour in range(each.start, each.stop)]
 
@@ -87,6 +94,42 @@ def test_weekly_returns_before_the_closing_time_do_not_hide_a_swap(tmp_path, wee
 
     bank = RunningBank(tmp_path, prepare_history=add_returns, history_days=28)
     assert bank.run_steps(12, "swapped")[-1].flagged
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_weekly_batch_at_the_opening_does_not_hide_a_swap_before_the_closing_time(tmp_path, seed):
+    def add_refunds(rows):
+        rows = rows.filter((TIME % DAY).is_between(2 * HOUR, 10 * HOUR, "left"))
+        payments = rows.filter((TIME // DAY % 7 == 1) & (TIME % DAY < 3 * HOUR))
+        refunds = [
+            payments.with_columns(pl.col("amount") * share, src=DST, dst=SRC)
+            for share in (0.9, 0.5)
+        ]
+        return pl.concat([rows, *refunds]).sort(TIME)
+
+    bank = RunningBank(tmp_path, seed, prepare_history=add_refunds, history_days=14)
+    assert bank.run_steps(12, lambda rows: swap_rows(rows, TIME % 5 < 3))[-1].flagged
+
+
+@pytest.mark.parametrize(
+    "early_minutes",
+    [
+        0,
+        15,
+        30,
+        pytest.param(60, marks=mark_open_bug("The extra error ends 2 hours before closing")),
+    ],
+)
+def test_weekly_returns_that_begin_early_are_no_incident(tmp_path, early_minutes):
+    def add_weekly_returns(rows):
+        is_return = (TIME % DAY >= 12.5 * HOUR) & (TIME // DAY % 7 == 6)
+        return swap_rows(select_business_hours(rows), is_return)
+
+    bank = RunningBank(tmp_path, prepare_history=add_weekly_returns, history_days=15)
+    start = 12.5 * HOUR - 60 * early_minutes
+    is_return = (TIME % DAY).is_between(start, start + 1.5 * HOUR, "left")
+    entries = bank.run_steps(CLOSING_STEP, lambda rows: swap_rows(rows, is_return))
+    assert not any(each.flagged for each in entries)
 
 
 def test_daily_batch_within_the_closed_hours_is_still_a_surge(tmp_path):

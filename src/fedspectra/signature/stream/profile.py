@@ -14,7 +14,7 @@ from fedspectra.signature.stream.amounts import (
     fit_amount_quantiles,
     measure_amounts,
 )
-from fedspectra.signature.stream.boundary_errors import add_boundary_variance, fit_boundary_error
+from fedspectra.signature.stream.boundary_errors import add_boundary_variance, fit_boundary_errors
 from fedspectra.signature.stream.calendar import Calendar
 from fedspectra.signature.stream.closed_hours import ClosedHours
 from fedspectra.signature.stream.directions import (
@@ -44,6 +44,7 @@ from fedspectra.signature.stream.surges import (
     compute_pair_surges,
     compute_surges,
     find_boundary_slots,
+    find_margin_slots,
     predict_base_counts,
     track_usual_counts,
 )
@@ -88,8 +89,8 @@ class Profile(msgspec.Struct, kw_only=True):
     batch_hours: tuple[int, ...] = ()
     """Of `find_batch_hours`. Future-dated rows at these hours are not tested for new pairs."""
     closed_hours: ClosedHours = ClosedHours()
-    boundary_errors: dict[str, float] = {}
-    """Of `fit_boundary_error`, by key of `measure_rows`, which sets them for a history.
+    boundary_errors: dict[str, float | tuple[float, ...]] = {}
+    """Of `fit_boundary_errors`, by key of `measure_rows`, which sets them for a history.
     Empty without closed hours, and in a profile of release 0.2."""
 
     @classmethod
@@ -193,13 +194,20 @@ class Profile(msgspec.Struct, kw_only=True):
             moments["scaled_amounts"] = add_surge_variance(amounts, surges, error_factors)
         if is_history and is_boundary.any():
             self.boundary_errors = {
-                key: fit_boundary_error(values, rows.slots.edges, is_boundary, is_healthy)
+                key: fit_boundary_errors(values, rows.slots.edges, is_boundary, is_healthy)
                 for key, values in moments.items()
                 if key.startswith(_BOUNDARY_SENSITIVE_NAMES)
             }
-        for key in self.boundary_errors.keys() & moments.keys():
-            error = self.boundary_errors[key]
-            moments[key] = add_boundary_variance(moments[key], is_boundary, error)
+        if self.boundary_errors:
+            is_margin = find_margin_slots(self.calendar, rows.slots.edges)
+            for key in self.boundary_errors.keys() & moments.keys():
+                moments[key] = add_boundary_variance(
+                    moments[key],
+                    rows.slots.edges,
+                    is_boundary,
+                    is_margin,
+                    self.boundary_errors[key],
+                )
         return moments | {
             key: add_surge_variance(values, surges)
             for key, values in moments.items()

@@ -4,6 +4,7 @@ import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
 
 from fedspectra.arrays import BoolArray, Float64Array
+from fedspectra.protocol.evidence import SLOT_SECONDS
 from fedspectra.signature.stream.calendar import Calendar
 from fedspectra.signature.stream.moments import Moments
 
@@ -13,6 +14,7 @@ _MAX_SURGE_SLOT_COUNT = 36
 """A jump in volume that lasts longer is the new level."""
 _MAX_CLOSED_SHARE = 0.1
 """Slots with less than this share of the adjacent sustained row count are closed hours."""
+_MARGIN_SECONDS = 6 * SLOT_SECONDS
 _MIN_PAIR_SURGE = 0.175
 """The surge that the tests of pairs assume within 90 minutes of closed hours."""
 
@@ -40,6 +42,12 @@ def find_boundary_slots(calendar: Calendar | None, edges: Float64Array) -> BoolA
     if calendar is None:
         return np.zeros(len(edges) - 1, np.bool_)
     return calendar.predict_lowest_counts(edges) < predict_base_counts(calendar, edges)
+
+
+def find_margin_slots(calendar: Calendar | None, edges: Float64Array) -> BoolArray:
+    """Return whether each slot between `edges` is 30 minutes before or after a boundary slot."""
+    earlier, later = edges - _MARGIN_SECONDS, edges + _MARGIN_SECONDS
+    return find_boundary_slots(calendar, earlier) | find_boundary_slots(calendar, later)
 
 
 def compute_pair_surges(surges: Float64Array, is_boundary: BoolArray) -> Float64Array:
