@@ -183,13 +183,9 @@ def _fit_weekly_row_counts(
 
     maxima = np.zeros(_SLOTS_PER_WEEK)
     np.maximum.at(maxima, week_slots, counts)
-    # A busier day shows that the pools do not fit this bank, so a quiet one needs less evidence.
-    min_week_count, reference = 1, pooled
-    if not is_busier.any():
-        min_week_count, reference = _MIN_QUIET_WEEK_COUNT, nearby.min(axis=2)[_DAY_KINDS].ravel()
-    maxima = np.where(week_counts >= min_week_count, maxima, np.inf)
+    maxima = np.where(week_counts >= _MIN_QUIET_WEEK_COUNT, maxima, np.inf)
     upper = -_compute_envelope(-maxima, _SHIFT_RADIUS)
-    is_quieter = _MAX_POOLED_RATIO * upper + 1 < reference
+    is_quieter = _MAX_POOLED_RATIO * upper + 1 < nearby.min(axis=2)[_DAY_KINDS].ravel()
     if not (is_busier | is_quieter).any():
         return None
     is_raised, is_lowered = (
