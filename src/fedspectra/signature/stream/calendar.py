@@ -86,7 +86,8 @@ class Calendar(msgspec.Struct, frozen=True):
         of each interval between `edges`."""
         indices, slots = self._locate_cycle_slots(edges)
         neighbors = slots[:, None] + np.arange(-radius, radius + 1)
-        return self.cycles[indices[:, None], neighbors % self.cycles.shape[1]]
+        counts: Float64Array = self.cycles[indices[:, None], neighbors % self.cycles.shape[1]]
+        return counts
 
     def _locate_cycle_slots(self, edges: Float64Array) -> tuple[NDArray[np.intp], NDArray[np.intp]]:
         """Return the two indices into `cycles` of each interval between `edges`."""

@@ -34,7 +34,8 @@ def predict_base_counts(calendar: Calendar, edges: Float64Array) -> Float64Array
     counts = calendar.select_neighbor_counts(edges, _MAX_SURGE_SLOT_COUNT)
     minima = sliding_window_view(counts, _MAX_SURGE_SLOT_COUNT + 1, axis=1).min(axis=2)
     lowest, sustained = minima[:, _MAX_SURGE_SLOT_COUNT // 2], minima.max(axis=1)
-    return np.where(lowest < _MAX_CLOSED_SHARE * sustained, sustained, lowest)
+    base_counts: Float64Array = np.where(lowest < _MAX_CLOSED_SHARE * sustained, sustained, lowest)
+    return base_counts
 
 
 def find_boundary_slots(calendar: Calendar | None, edges: Float64Array) -> BoolArray:

@@ -1,0 +1,16 @@
+# Faults on a working Saturday were missed
+
+`detector16/saturday_faults_unflagged`, found by a model testing opening hours.
+
+- **How it showed.** At a bank that works from Monday to Saturday, 3 hours of swapped rows, scaled amounts or wrong payees on a Saturday flagged 0 of 36 parts.
+  On a Friday they flagged 34. The same held for a working Sunday, and for the hours of a Monday or Friday that fall on the weekend in UTC.
+- **Cause.** The calendar had two pools, Monday to Friday and the weekend, each with its lower median. That was Sunday's count, so Saturday was a surge.
+  A closed Friday was expected to have rows. That raised the rows that a pause must lack, so a lost hour was missed on every day.
+- **Fix.** A day of the week gets its own counts where they differ from its pool's by a factor of 1.8, at a level that lasts for over 3 hours.
+  One week can raise a day up to the busier pool. Anything higher needs two weeks and over 6 hours, so that a weekly batch stays a surge.
+  Lowering a day needs three weeks that all show it, so that a holiday does not. A bank without such a day keeps exactly its earlier calendar.
+- **Cost.** Such a bank's state has an optional array of 16 KB, which the next weekly fit adds after an upgrade. Its Saturday is now judged as a weekday is,
+  also when it is unusual.
+- **Test.** `tests/signature/stream/test_working_days.py`.
+- **Open,** as expected failures: a day on which the history has no rows, and one that is open for under 3 hours, count as a surge.
+  So does a day that was closed in half of the weeks or more. The rows of a short day cannot be told from a weekly batch.
