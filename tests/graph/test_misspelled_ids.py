@@ -241,3 +241,20 @@ def test_fields_with_other_padding_are_refused_under_loose_matching(tmp_path):
     ids = ["30-000162-8"]
     with pytest.raises(InputError):
         ingest_ids(tmp_path, [ids], ids, ["30-162-8"], id_matching="loose")
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_misspelled_part_among_many_small_parts_is_refused(tmp_path, seed):
+    generator = np.random.default_rng(seed)
+    pl.DataFrame({"account_id": PADDED_IDS}).write_csv(tmp_path / "accounts.csv")
+    (tmp_path / "transfers").mkdir()
+    for index in range(200):
+        ids = PADDED_IDS.gather(generator.integers(0, 220, 150))
+        is_stripped = pl.Series(generator.permutation(150) < 16 * (index == 100))
+        sources = ids.str.strip_chars_start("0").zip_with(is_stripped, ids)
+        pl.DataFrame({"src": sources, "dst": ids}).write_csv(tmp_path / f"transfers/{index}.csv")
+    source = BankSource(
+        accounts=tmp_path / "accounts.csv", transfers=tmp_path / "transfers", is_final=True
+    )
+    with pytest.raises(InputError, match="another spelling"):
+        GraphStore(tmp_path / "store").ingest(source)

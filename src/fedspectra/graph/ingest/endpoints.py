@@ -19,7 +19,6 @@ from fedspectra.tables.table import Table
 
 _SAMPLE_SIZE = 128
 _LARGE_SAMPLE_SIZE = 8192
-_SAMPLE_SIZE_IN_GROUP = 8
 _MIN_ROW_COUNT = 5
 _MIN_SHARE = 0.1
 _SHAPE_LIMIT = 4
@@ -78,7 +77,7 @@ class EndpointChecker:
 
     def may_refuse(self, transfers: pl.DataFrame, row_counts: Sequence[int]) -> bool:
         """Return whether the parts in `transfers`, of `row_counts` rows, need a check each."""
-        sample = _sample_rows(transfers, row_counts, _SAMPLE_SIZE_IN_GROUP)
+        sample = _sample_rows(transfers, row_counts, _SAMPLE_SIZE)
         return self._is_first() or any(
             self._find_misspelled(sample[role]) for role in ("src", "dst")
         )
