@@ -72,8 +72,8 @@ def describe_round(
     elif phase == "aggregating" and lost_inputs:
         reason = (
             f"The round cannot be aggregated, because no replica has the {lost_inputs[0]} state of "
-            f"version {header.version}. Stop the replicas, and run `fedspectra restore` with "
-            "--backup if a backup has that file, or else with --discard-later-data."
+            f"version {header.version}. Stop the replicas, and run `fedspectra restore` on each, "
+            "with --backup if a backup has that file. Then start all, and follow their logs."
         )
     elif phase == "aggregating" and lost_clients:
         reason = (

@@ -1,15 +1,22 @@
 """A damaged WAL may hold changes that a restore lacks, and a torn write is no damage."""
 
 import random
+import shutil
+from unittest import mock
 
 import pytest
 
-from fedspectra.coordinator.etcd.restore_rule import has_later_data
-from fedspectra.coordinator.etcd.status import MemberData, MemberState
+from fedspectra.coordinator.etcd import wal_segment
+from fedspectra.coordinator.etcd.decisions import Resume, Wait, decide_start
+from fedspectra.coordinator.etcd.restore_rule import create_restored_state, has_later_data
+from fedspectra.coordinator.etcd.status import MemberData, MemberState, MemberStatus
+from fedspectra.coordinator.etcd.storage import open_member_storage
 from fedspectra.coordinator.etcd.wal import DamagedLogError, LogReader
 from fedspectra.coordinator.etcd.wal_segment import ENTRY_RECORD, HARD_STATE_RECORD, Segment
+from fedspectra.protocol.configuration import Configuration
 from tests.coordinator.etcd.member_cluster import MemberCluster
 from tests.coordinator.etcd.test_later_data import create_status, restore_and_confirm
+from tests.faults.model.state import create_address
 
 SECTOR_BYTES = 512
 
@@ -124,3 +131,50 @@ async def test_torn_write_keeps_the_synced_entries(tmp_path):
                     torn[first:last] = bytes(last - first)
             path.write_bytes(torn)
             assert LogReader(path.parent).read_summary().position >= synced_position
+
+
+async def test_value_of_zeros_is_no_damage(tmp_path):
+    async with MemberCluster(tmp_path, 1) as cluster:
+        reader = LogReader(*tmp_path.glob("**/member/wal"))
+        first_index = reader.read_summary().position.log_index
+        for entry_count in range(1, 6):
+            await cluster.write_key(0, "key", bytes(2000))
+            assert reader.read_summary().position.log_index == first_index + entry_count
+
+
+async def test_routine_entries_after_the_last_change_are_not_verified(tmp_path):
+    async with MemberCluster(tmp_path, 1) as cluster:
+        await cluster.write_key(0, "/fedspectra/audit/1", b"")
+        for key in 100 * ["barrier", "/fedspectra/heartbeats/east"]:
+            await cluster.write_key(0, key, b"")
+    with mock.patch.object(wal_segment, "_update_crc32c", wraps=wal_segment._update_crc32c) as crc:
+        LogReader(*tmp_path.glob("**/member/wal")).read_summary()
+    assert crc.call_count < 20
+
+
+@pytest.mark.parametrize("is_truncated", [False, True])
+async def test_truncated_log_is_not_repaired_beside_a_pending_restore(tmp_path, is_truncated):
+    path, _ = await write_changes(tmp_path, 3)
+    intact = read_member_data(path.parent)
+    if is_truncated:
+        content = path.read_bytes()
+        path.write_bytes(content[: content.rindex(b"xxxx") - 100])
+    state = create_restored_state(
+        MemberData(MemberState()), 1, is_complete=True, discard_later_data=False
+    )
+    statuses = {
+        "0": create_status(MemberData(state, intact.log)),
+        "1": MemberStatus(),
+        "2": create_status(read_member_data(path.parent)),
+    }
+    configuration = Configuration(replicas=tuple(map(create_address, range(3))))
+    decision = decide_start("2", statuses, configuration, awaits_silent_replicas=False)
+    assert isinstance(decision, Wait if is_truncated else Resume)
+
+
+async def test_database_without_its_log_is_not_an_empty_disk(tmp_path):
+    _, restored = await write_changes(tmp_path, 2)
+    [directory] = tmp_path.glob("**/etcd/current")
+    async with open_member_storage(directory.parents[1]) as storage:
+        shutil.rmtree(storage.wal_directory)
+        assert has_later_data(create_status(storage.read_data()), restored)

@@ -145,6 +145,9 @@ def _decide_within_history(
     has_voter = any(status.is_voting for status in members.values())
     is_superseded = is_superseded_founder(members[name], members.values(), len(replica_names))
     can_vote = _can_vote(members[name], configuration) and not is_superseded
+    if members[name].has_unreadable_tail and (restore := find_latest_restore(statuses)):
+        # A start would erase the evidence of later data, on which that restore is pending.
+        can_vote &= restore.epoch <= epoch
     unannounced_names = _list_unannounced_names(name, members)
     if can_vote and awaits_silent_replicas and unannounced_names:
         started = {

@@ -186,6 +186,12 @@ class MemberStatus(
         return self.is_voting or self.position != NO_LOG
 
     @property
+    def has_unreadable_tail(self) -> bool:
+        """Whether the log ends in data that may hold a change, and that etcd would truncate."""
+        change = None if self.replaced_term else self.latest_change
+        return change is not None and change.log_index == MAX_LOG_INDEX
+
+    @property
     def may_start_unannounced(self) -> bool:
         """Whether this is a stopped member of release 0.1, which sends no `latest_change`, and
         reports `is_voting` only after it has decided to start."""

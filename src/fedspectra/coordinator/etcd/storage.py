@@ -120,6 +120,9 @@ class MemberStorage:
         except DamagedLogError:
             return MemberData(state or MemberState(), is_damaged=True)
         is_damaged = bool(log) and (not state or self.is_foreign(state))
+        # At its first start, etcd creates the database before the WAL.
+        if not log and state and (state.epoch or state.history_id or state.root_digest):
+            is_damaged = not state.is_joining and self.database_path.exists()
         return MemberData(state or MemberState(), log, is_damaged)
 
     def is_foreign(self, state: MemberState) -> bool:

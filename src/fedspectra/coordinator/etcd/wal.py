@@ -15,7 +15,6 @@ from fedspectra.coordinator.etcd.wal_segment import (
     HARD_STATE_RECORD,
     METADATA_RECORD,
     SNAPSHOT_RECORD,
-    ZERO_SECTOR,
     Record,
     Segment,
     append_records,
@@ -26,6 +25,10 @@ MAX_LOG_INDEX = 2**63 - 1
 
 _CHANGE_MARKERS = (b'"header_digest"', b"/fedspectra/audit/")
 """Every entry that writes the head or an audit record contains one of these."""
+_MIN_CHANGE_BYTES = 64
+"""No frame of a change is smaller, and every frame of a hard state is."""
+_ROUTINE_KEYS = re.compile(rb"\x0a\x07barrier|/fedspectra/heartbeats/")
+"""Entries that write these keys hold no change, and are too many to verify their CRCs."""
 _TIME_PREFIXES = (b'"committed_at":', b'"recorded_at":')
 """These precede the Unix time in a head and in an audit record."""
 _HEAD_PATTERN = re.compile(b'"header_digest":"([0-9a-f]{64})"')
@@ -84,12 +87,12 @@ class LogReader:
                 return None
             with paths[-1].open("rb") as file:
                 tail = os.pread(file.fileno(), 2 * _TAIL_BYTES, self._tail_offset)
-            if self._tail != (paths[-1], tail.partition(ZERO_SECTOR)[0]):
+            if self._tail != (paths[-1], tail.rstrip(b"\0")):
                 segment = _read_last_segment(paths[-1])
                 self._summary = _summarize_log(segment, paths[:-1])
                 self._tail_offset = max(len(segment.content) - _TAIL_BYTES, 0)
                 tail = bytes(segment.content[self._tail_offset :])
-                self._tail = (paths[-1], tail.partition(ZERO_SECTOR)[0])
+                self._tail = (paths[-1], tail.rstrip(b"\0"))
             return self._summary
 
 
@@ -242,7 +245,7 @@ def _find_latest_change(segment: Segment, end: LogPosition) -> LogPosition:
     Unreadable data may have had one. If it follows `end`, its length in entries is unknown.
     """
     start = max(map(segment.find_last_frame, _CHANGE_MARKERS))
-    start = max(start, segment.find_last_invalid_frame(start))
+    start = max(start, segment.find_last_invalid_frame(start, _MIN_CHANGE_BYTES, _ROUTINE_KEYS))
     indices = segment.list_frames(ENTRY_RECORD, max(start, 0))
     if segment.has_trailing_data or (start >= 0 and not any(segment.iter_records(indices))):
         return LogPosition(end.term, MAX_LOG_INDEX)

@@ -42,7 +42,7 @@ class Record(NamedTuple):
 
 
 class Segment:
-    """A segment file up to its first zeroed sector, where etcd too would truncate the log."""
+    """A segment file up to a zeroed sector outside a valid record, where etcd too truncates it."""
 
     def __init__(self, path: Path) -> None:
         self.path = path
@@ -57,10 +57,16 @@ class Segment:
                     buffer[offset : offset + len(chunk)] = chunk
                     self._data_end = offset + len(chunk.rstrip(b"\0"))
                 offset += len(chunk)
-        zero_offset = buffer.find(ZERO_SECTOR, 0, offset)
-        end = offset if zero_offset < 0 else zero_offset + len(ZERO_SECTOR)
-        self.content = memoryview(buffer)[:end]
-        self.offsets = _find_frame_offsets(self.content)
+        content, end = memoryview(buffer)[:offset], offset
+        offsets, search_start = _find_frame_offsets(content), 0
+        while (zero_offset := buffer.find(ZERO_SECTOR, search_start, end)) >= 0:
+            index = bisect.bisect(offsets, zero_offset) - 1
+            if not (0 < index < len(offsets) - 1 and _decode_record(content, offsets, index)):
+                end = zero_offset + len(ZERO_SECTOR)
+                break
+            search_start = offsets[index + 1]
+        self.content = content[:end]
+        self.offsets = offsets[: bisect.bisect(offsets, end)]
         self.frame_count = len(self.offsets) - 1
 
     @property
@@ -79,10 +85,17 @@ class Segment:
             if record := _decode_record(content, offsets, 1):
                 yield record
 
-    def find_last_invalid_frame(self, start: int) -> int:
-        """Return the index of the last frame from `start` on without a valid record, or -1."""
-        indices = range(self.frame_count - 1, max(start, 1) - 1, -1)
-        return next((i for i in indices if not _decode_record(self.content, self.offsets, i)), -1)
+    def find_last_invalid_frame(self, start: int, min_size: int, exempt: re.Pattern[bytes]) -> int:
+        """Return the index of the last frame from `start` on without a valid record, or -1.
+
+        Skip the frames of under `min_size` bytes, and those in which `exempt` has a match.
+        """
+        for index in range(self.frame_count - 1, max(start, 1) - 1, -1):
+            offset, end = self.offsets[index], self.offsets[index + 1]
+            is_skipped = end - offset < min_size or exempt.search(self.content, offset, end)
+            if not (is_skipped or _decode_record(self.content, self.offsets, index)):
+                return index
+        return -1
 
     def iter_records(self, indices: Iterable[int]) -> Iterator[tuple[int, Record]]:
         """Yield each of the frame `indices` that has a valid record, with that record."""
