@@ -17,3 +17,6 @@
 - **Cost.** `state-extension` and the status have one more field. A restore on a damaged database checks the CRC of every WAL record. With a damaged WAL,
   a purged segment or a leader's snapshot, the operator needs up to one restore per replica, two repetitions, and a move of `etcd/`.
 - **Tests.** `test_lagging_replica.py`.
+
+**Open,** `logged_change_is_not_restored`: beside a damaged database, a version that only the raft log holds is named, but not restored. No fix has been
+attempted. The expected failure is `test_version_that_only_the_log_holds_is_restored`.

@@ -259,3 +259,23 @@ def test_advice_compares_versions_only_within_one_branch(version_ranges, expecte
     reason = decide_start("0", statuses, configuration, awaits_silent_replicas=False).reason
     assert expected in reason
     assert reason.endswith("But first start 2, which may have later data")
+
+
+@pytest.mark.xfail(
+    reason="logged_change_is_not_restored: only etcd's database shows that a transaction succeeded",
+    raises=AssertionError,
+    strict=True,
+)
+async def test_version_that_only_the_log_holds_is_restored(tmp_path):
+    async with run_cluster(tmp_path, {"a": 1}) as cluster:
+        for version in range(2):
+            await cluster.run_round(version, "a")
+            await wait_for_records(cluster, version + 1)
+        await stop_cluster(cluster)
+        damage_database(cluster, 0)
+        disk = DiskStore(cluster.get_data_directory(0))
+        for point in read_restore_points(disk):
+            if point.version == 2:
+                retire_restore_point(disk, point)
+        result = await restore_replica(cluster.load_config(0), None, None)
+    assert result.version == 2
