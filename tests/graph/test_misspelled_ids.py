@@ -258,3 +258,41 @@ def test_misspelled_part_among_many_small_parts_is_refused(tmp_path, seed):
     )
     with pytest.raises(InputError, match="another spelling"):
         GraphStore(tmp_path / "store").ingest(source)
+
+
+def create_padded_ids(row_count, account_count):
+    return pl.Series(1 + np.arange(row_count) % account_count).cast(pl.String).str.zfill(10)
+
+
+@pytest.mark.parametrize("table", ["transfers", "labels", "updates"])
+@pytest.mark.parametrize("rows", [range(90_000), range(1_410_000, 1_500_000)])
+def test_part_with_under_a_tenth_of_adjacent_lookalikes_is_read(tmp_path, rows, table):
+    row_count = 1_500_000
+    ids = create_padded_ids(row_count, row_count)
+    is_lookalike = pl.int_range(row_count, eager=True).is_between(rows[0], rows[-1])
+    mixed = ids.str.strip_chars_start("0").zip_with(is_lookalike, ids)
+    arguments = {
+        "transfers": ([ids], mixed),
+        "labels": ([ids], ids[:100], mixed),
+        "updates": ([ids, mixed], ids[:100]),
+    }[table]
+    graph = ingest_ids(tmp_path, *arguments, account_updates=table == "updates")
+    assert graph.node_count == row_count + len(rows) * (table != "labels")
+
+
+def test_misspelled_updates_that_repeat_in_every_chunk_are_refused(tmp_path):
+    ids = create_padded_ids(1_500_000, 1000)
+    updates = ids.str.strip_chars_start("0").zip_with(ids <= "0000000150", ids)
+    with pytest.raises(InputError, match=r"1[456]% of the updated ids"):
+        ingest_ids(tmp_path, [ids[:1000], updates], ids[:100], account_updates=True)
+
+
+@pytest.mark.xfail(
+    reason="first_accounts_part_unchecked: the first part is not compared with its own ids",
+    raises=pytest.fail.Exception,
+    strict=True,
+)
+def test_misspelled_updates_in_the_first_accounts_part_are_refused(tmp_path):
+    ids = pl.concat([PADDED_IDS[:200], PADDED_IDS[:200].str.strip_chars_start("0")])
+    with pytest.raises(InputError, match="another spelling"):
+        ingest_ids(tmp_path, [ids], ids[:100], account_updates=True)

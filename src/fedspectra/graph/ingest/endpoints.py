@@ -1,7 +1,9 @@
 """Checks of a sample of transfers or labels against the accounts table."""
 
 import re
+from collections import defaultdict
 from collections.abc import Sequence
+from dataclasses import dataclass, field
 from functools import cached_property
 from itertools import compress
 
@@ -25,15 +27,51 @@ _SHAPE_LIMIT = 4
 _FIELD = re.compile(r"[^\W_]+")
 
 
+@dataclass
+class _SpellingEstimate:
+    """The misspelled ids in one column of a part, estimated from a sample of each chunk."""
+
+    row_count: int = 0
+    misspelled_row_count: float = 0
+    misspelled: list[tuple[str, str]] = field(default_factory=list)
+    """Each misspelled id of the samples, with its account."""
+
+    def add_sample(
+        self, misspelled: list[tuple[str, str]], sample_size: int, row_count: int
+    ) -> None:
+        self.row_count += row_count
+        self.misspelled_row_count += len(misspelled) * row_count / sample_size
+        self.misspelled += misspelled
+
+    def check_share(self, origin: str, kind: str, min_count: int) -> None:
+        """Raise if a tenth of the rows, and at least `min_count` sampled ids, are misspelled."""
+        share = self.misspelled_row_count / self.row_count
+        if len(self.misspelled) >= min_count and share >= _MIN_SHARE:
+            raise _create_spelling_error(origin, kind, self.misspelled, share)
+
+
 class EndpointChecker:
     """Refuses transfers that load but would give a wrong graph with the accounts of `builder`."""
 
     def __init__(self, builder: SnapshotBuilder, table: Table) -> None:
         self._builder, self._options = builder, table.options
         self._is_one_file = len(table.parts) == 1
+        self._estimates: defaultdict[str, _SpellingEstimate] = defaultdict(_SpellingEstimate)
+        self._added_keys = np.empty(0, np.uint64)
+        """The accounts that the part's chunks with misspelled updates have added."""
+
+    def start_part(self) -> None:
+        """Discard the samples of the previous part."""
+        self._estimates.clear()
+        self._added_keys = np.empty(0, np.uint64)
+
+    def check_spelling(self, origin: str) -> None:
+        """Raise `EndpointError` if a tenth of a column is misspelled since `start_part`."""
+        for kind, estimate in self._estimates.items():
+            estimate.check_share(origin, kind, _MIN_ROW_COUNT if kind in ("src", "dst") else 1)
 
     def check_transfers(self, transfers: pl.DataFrame, origin: str) -> None:
-        """Raise `EndpointError` for misspelled account ids, or for rows of statements."""
+        """Raise `EndpointError` if a part's first chunk has no account, or rows of statements."""
         sample = _sample_rows(transfers, [len(transfers)], _SAMPLE_SIZE)
         for role in ("src", "dst"):
             is_cash = sample[role].cast(pl.String).str.starts_with(CASH_PREFIX)
@@ -41,11 +79,11 @@ class EndpointChecker:
                 raise EndpointError(
                     f"{origin}: the {role} column is empty. Map another with --column."
                 )
-        self.check_endpoint_spelling(transfers, origin)
         # A part can be too small for `_MIN_ROW_COUNT`, but some endpoint must be an account.
         if not any(self._find_accounts(sample[role]).any() for role in ("src", "dst")):
             for role in ("src", "dst"):
-                self._check_spelling(transfers.select(role), origin, role, 1)
+                self._sample_spelling(estimate := _SpellingEstimate(), transfers[role], 1)
+                estimate.check_share(origin, role, 1)
         # A later, small part can consist of refunds.
         if self._is_first() and "amount" in sample.columns and not self._options.negative_amounts:
             count = np.count_nonzero(sample["amount"].to_numpy() < 0)
@@ -57,19 +95,24 @@ class EndpointChecker:
                     f"endpoint column has only the bank's own accounts, {STATEMENT_ADVICE}"
                 )
 
-    def check_endpoint_spelling(self, transfers: pl.DataFrame, origin: str) -> None:
-        """Raise `EndpointError` for misspelled account ids in any chunk of a part."""
+    def sample_endpoints(self, transfers: pl.DataFrame) -> None:
+        """Count the misspelled account ids of a chunk for `check_spelling`."""
         for role in ("src", "dst"):
-            self._check_spelling(transfers.select(role), origin, role, _MIN_ROW_COUNT)
+            self._sample_spelling(self._estimates[role], transfers[role], _MIN_ROW_COUNT)
 
-    def check_labels(self, labels: pl.DataFrame, origin: str) -> None:
-        """Raise `EndpointError` for misspelled account ids, whose labels would never apply."""
+    def sample_labels(self, labels: pl.DataFrame) -> None:
+        """Count the misspelled ids of a chunk, whose labels would never apply."""
         if self._builder.accounts:
-            self._check_spelling(labels.select("account_id"), origin, "labelled", 1)
+            self._sample_spelling(self._estimates["labelled"], labels["account_id"], 1)
 
-    def check_updates(self, accounts: pl.DataFrame, origin: str) -> None:
-        """Raise `EndpointError` for misspelled ids, whose rows would add accounts."""
-        self._check_spelling(accounts.select("account_id"), origin, "updated", 1)
+    def sample_updates(self, accounts: pl.DataFrame) -> None:
+        """Count the misspelled ids of a chunk, whose rows would add accounts."""
+        ids, estimate = accounts["account_id"], self._estimates["updated"]
+        self._sample_spelling(estimate, ids, 1)
+        if estimate.misspelled:
+            # These ids are accounts in the part's next chunks, but must still count as misspelled.
+            keys = compute_node_keys(ids)
+            self._added_keys = np.append(self._added_keys, keys[~self._builder.find_accounts(keys)])
 
     def has_accounts(self) -> bool:
         """Return whether the builder has an account that a further part could update."""
@@ -82,21 +125,20 @@ class EndpointChecker:
             self._find_misspelled(sample[role]) for role in ("src", "dst")
         )
 
-    def _check_spelling(self, ids: pl.DataFrame, origin: str, kind: str, min_count: int) -> None:
-        """Raise if a tenth of the one column of `ids`, and at least `min_count`, are misspelled.
+    def _sample_spelling(self, estimate: _SpellingEstimate, ids: pl.Series, min_count: int) -> None:
+        """Add a sample of `ids`, a column of one chunk, to `estimate`.
 
         A moved separator is weak evidence. It counts only from a `min_count` of `_MIN_ROW_COUNT`.
         """
         # The small sample shows whether any are misspelled, but not reliably how many.
         for size in (_SAMPLE_SIZE, _LARGE_SAMPLE_SIZE):
-            sample = _sample_rows(ids, [len(ids)], size).to_series()
+            sample = _sample_rows(ids.to_frame(), [len(ids)], size).to_series()
             misspelled = self._find_misspelled(sample)
             if min_count < _MIN_ROW_COUNT:
                 misspelled = [pair for pair in misspelled if not _have_different_fields(*pair)]
             if not misspelled:
-                return
-        if len(misspelled) >= max(min_count, _MIN_SHARE * len(sample)):
-            raise _create_spelling_error(origin, kind, misspelled, len(sample))
+                break
+        estimate.add_sample(misspelled, len(sample), len(ids))
 
     def _is_first(self) -> bool:
         return not (self._builder.transfers and self._builder.transfers.row_count)
@@ -106,7 +148,11 @@ class EndpointChecker:
         are_integers = ids.dtype.is_integer() and self._account_ids.dtype.is_integer()
         if self._options.id_matching or are_integers:
             return []
-        unmatched = ids.filter(~self._find_accounts(ids)).cast(pl.String).to_list()
+        keys = compute_node_keys(ids)
+        is_unmatched = ~self._builder.find_accounts(keys)
+        if len(self._added_keys):
+            is_unmatched |= pl.Series(keys).is_in(pl.Series(self._added_keys).implode()).to_numpy()
+        unmatched = ids.filter(is_unmatched).cast(pl.String).to_list()
         pairs = [
             (text, prefix + new)
             for text in {*unmatched}
@@ -140,7 +186,7 @@ class EndpointChecker:
 
 
 def _create_spelling_error(
-    origin: str, kind: str, misspelled: Sequence[tuple[str, str]], sample_size: int
+    origin: str, kind: str, misspelled: Sequence[tuple[str, str]], share: float
 ) -> EndpointError:
     example = " for ".join(map(repr, misspelled[0]))
     advice = "Pass --id-matching loose to disregard case, punctuation and leading zeros, or"
@@ -148,7 +194,7 @@ def _create_spelling_error(
         example = " for ".join(map(repr, unjoined))
         advice = "Pad the fields of the ids in the same way in all files, or pass"
     return EndpointError(
-        f"{origin}: {len(misspelled) / sample_size:.0%} of the {kind} ids are accounts only under "
+        f"{origin}: {share:.0%} of the {kind} ids are accounts only under "
         f"another spelling, such as {example}. {advice} --id-matching exact if these ids are "
         "different."
     )

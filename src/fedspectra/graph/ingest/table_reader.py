@@ -3,7 +3,7 @@
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import closing
 from functools import cached_property, partial
-from itertools import groupby
+from itertools import chain, groupby, pairwise
 
 import polars as pl
 from msgspec.structs import replace
@@ -184,19 +184,19 @@ class TableReader:
         summaries: list[RowSummary] = []
         formats: Formats = {}
         is_update = self._is_merged and self._endpoints.has_accounts()
+        self._endpoints.start_part()
         try:
-            for chunk, batch in stream:
+            for result, next_result in pairwise(chain(stream, [None])):
+                assert result is not None
+                chunk, batch = result
                 if batch.row_count:
-                    if self._name != "accounts" or self._is_merged:
-                        self._sub_accounts.check_ids(chunk.frame, chunk.formats, part.name)
+                    self._inspect_ids(chunk, part.name, is_update=is_update)
+                if next_result is None:
+                    # Before the last batch, so that a part of one chunk leaves the builder valid.
+                    self._endpoints.check_spelling(part.name)
+                if batch.row_count:
                     if self._name == "transfers" and not formats:
                         self._endpoints.check_transfers(chunk.frame, part.name)
-                    elif self._name == "transfers":
-                        self._endpoints.check_endpoint_spelling(chunk.frame, part.name)
-                    elif self._name == "labels":
-                        self._endpoints.check_labels(chunk.frame, part.name)
-                    elif is_update:
-                        self._endpoints.check_updates(chunk.frame, part.name)
                     self._formats.add_file(part.name, formats := chunk.formats)
                 summaries += getattr(batch, "summaries", [RowSummary(batch.row_count)])
                 self._add_batch(batch)
@@ -210,6 +210,17 @@ class TableReader:
                 self._is_builder_valid = False
         else:
             self._finish_part(part, summaries, formats)
+
+    def _inspect_ids(self, chunk: Chunk, origin: str, *, is_update: bool) -> None:
+        """Check the sub-accounts of `chunk`, and sample its ids for the part's spelling check."""
+        if self._name != "accounts" or self._is_merged:
+            self._sub_accounts.check_ids(chunk.frame, chunk.formats, origin)
+        if self._name == "transfers":
+            self._endpoints.sample_endpoints(chunk.frame)
+        elif self._name == "labels":
+            self._endpoints.sample_labels(chunk.frame)
+        elif is_update:
+            self._endpoints.sample_updates(chunk.frame)
 
     def _try_add_group(
         self, group: Sequence[Part], stream: Iterator[_Result], progress: ProgressLog
