@@ -10,7 +10,8 @@
 - **Test.** `tests/graph/test_rewritten_shards.py::test_last_appended_decision_wins_if_it_equals_a_removed_alert`.
   Of 82 seeded histories, none was wrong at 86cbbfc, all at 95c705e, and none now.
 - **Fix** of the second case. Except for their names, the files equal two shards of a list of fraud labels whose boundary moves past a cleared
-  account. So a row is new if it left a file with only fraud labels for one whose name differs in more than digits and the last character.
+  account. So a row is new if it left a file with only fraud labels for one whose name differs in more than digits and the last character
+  ([corrected later](bug-shard-name-pattern.md)).
   That fixed all 68 seeded histories, and `test_cleared_alert_is_fraud_after_it_moves_to_the_confirmed_file` shows it.
 - **Cost, and open.** 30 of 150 histories with shifting shards are wrong: lists of fraud labels whose shards have words as names. About 137 were wrong
   before 30936b3. Losing a confirmed fraud in a usual workflow is the worse error. The expected failure is

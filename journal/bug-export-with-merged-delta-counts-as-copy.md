@@ -5,7 +5,8 @@
 - **Symptom.** A new export and a copy of its review replaced the earlier ones and a delta file. The export's only new rows were the delta's,
   and an earlier correction overrode it.
 - **Cause.** The test for a rewrite accepted the rows of every deleted file that the sample of ids had missed, not only those of shards.
-- **Fix.** It accepts only ids that the replaced export lacked, from files that were delivered with that export within a minute, or of which a
+- **Fix.** It accepts only ids that the replaced export lacked, from files that were delivered with that export within a minute
+  ([longer for a slow export](bug-erasure-from-slow-export-reverts-review.md)), or of which a
   rewritten file has rows.
 - **Cost.** Four more joins when files are replaced under new names.
 - **Failed attempts.** The condition on ids alone left deltas with new ids wrong. Without the condition on the delivery time, an erasure that

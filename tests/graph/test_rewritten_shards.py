@@ -1,9 +1,13 @@
 """Rewritten rows keep their position, whatever other files change in the same ingest."""
 
+import itertools
+import time
+
 import numpy as np
 import polars as pl
 import pytest
 
+from fedspectra.protocol.errors import InputError
 from tests.graph.delivery_histories import delete_files
 from tests.graph.test_export_jobs import Job, read_rows
 
@@ -250,4 +254,129 @@ def test_rewritten_review_stays_before_a_later_one_if_the_export_includes_a_new_
     job.move_rows([path], path.with_name("part-d.csv"))
     job.expected = expected
     job.deliver_rows("reviews/part-e", {20: 0, 21: 0})
+    job.check_values()
+
+
+@pytest.mark.parametrize("interval_seconds", [40, 300])
+def test_review_survives_an_erasure_that_empties_the_last_shard_of_a_slow_export(
+    bank, interval_seconds
+):
+    job, review = Job(bank, "labels", 0), dict.fromkeys(range(10, 4000, 100), 0)
+    job.clock = itertools.count(int(time.time()) - 3000, interval_seconds)
+    bank.add_accounts(4001 - bank.account_count)
+    paths = write_ranges(job, range(4000), 2, "first")
+    paths += [job.deliver_rows("first-2", {4000: 1}), job.deliver_rows("review-1", review)]
+    job.check_values()
+    del job.expected[0]
+    job.deliver_rows("review-2", review)
+    write_ranges(job, range(1, 4001), 2, "second")
+    delete_files(paths)
+    job.check_values()
+
+
+@pytest.mark.parametrize("table", ["labels", "accounts"])
+def test_renamed_review_stays_before_a_later_one_whose_value_the_export_takes(bank, table):
+    job, values = Job(bank, table, 0), {key: int(key < 40) for key in range(120)}
+    job.deliver_rows("export", values)
+    path = job.deliver_rows("reviews/b", dict.fromkeys(range(10), 0) | {10: 1, 11: 1})
+    job.deliver_rows("reviews/c", {10: 0, 11: 0})
+    job.check_values()
+    expected = dict(job.expected)
+    job.deliver_rows("export", values | {10: 0})
+    job.move_rows([path], path.with_name("d.csv"))
+    job.expected = expected
+    job.deliver_rows("reviews/e", {20: 0, 21: 0})
+    job.check_values()
+
+
+COMPACTION_REFUSED = pytest.mark.xfail(
+    reason="review_compaction_refused: the files equal reissued overrides with an added row",
+    raises=InputError,
+    strict=True,
+)
+
+
+@pytest.mark.parametrize("prefix", ["reviews/", pytest.param("reviews-", marks=COMPACTION_REFUSED)])
+def test_compaction_of_reviews_beside_a_changed_export_keeps_a_later_correction(bank, prefix):
+    job, values = Job(bank, "labels", 0), {key: int(key < 40) for key in range(120)}
+    job.deliver_rows("export", values)
+    paths = [
+        job.deliver_rows(f"{prefix}{start}", dict.fromkeys(range(start, start + 6), 0))
+        for start in (0, 6)
+    ]
+    job.deliver_rows("manual", {2: 1, 10: 1})
+    job.check_values()
+    expected = job.expected | {100: 1, 20: 0}
+    job.deliver_rows("export", values | {100: 1})
+    job.deliver_rows(f"{prefix}merged", dict.fromkeys([*range(12), 20], 0))
+    job.expected = expected
+    delete_files(paths)
+    job.check_values()
+
+
+def move_cleared_alert(job, source, target):
+    """Clear id 49 in a review, then move its fraud label from the file `source` to `target`."""
+    for boundary in (50, 49):
+        job.deliver_rows(source, dict.fromkeys(range(boundary), 1))
+        job.deliver_rows(target, dict.fromkeys(range(boundary, 100), 1))
+        if boundary == 50:
+            job.deliver_rows("review", {49: 0})
+            job.check_values()
+
+
+AMBIGUOUS_NAMES = pytest.mark.xfail(
+    reason="shard_name_pattern: the names do not distinguish shards from lists of decisions",
+    raises=AssertionError,
+    strict=True,
+)
+
+
+@pytest.mark.parametrize(
+    "names",
+    [
+        ("fraud.open", "fraud.confirmed"),
+        ("fraud.new", "fraud.done"),
+        pytest.param(("alerts_l1", "alerts_l2"), marks=AMBIGUOUS_NAMES),
+    ],
+)
+def test_cleared_alert_is_fraud_after_it_moves_to_a_file_with_the_same_prefix(bank, names):
+    move_cleared_alert(job := Job(bank, "labels", 0), *names)
+    job.check_values()
+
+
+@pytest.mark.parametrize(
+    "names",
+    [
+        ("fraud", "fraud-1"),
+        ("fraud_2", "fraud"),
+        ("part-09", "part-0a"),
+        ("xaa", "xab"),
+        ("fraud.0", "fraud.1"),
+        pytest.param(("xaz", "xba"), marks=AMBIGUOUS_NAMES),
+        pytest.param(("a_part", "b_part"), marks=AMBIGUOUS_NAMES),
+    ],
+)
+def test_review_survives_a_shift_between_fraud_lists_with_shard_names(bank, names):
+    move_cleared_alert(job := Job(bank, "labels", 0), *names)
+    job.expected[49] = 0
+    job.check_values()
+
+
+@pytest.mark.xfail(
+    reason="export_with_merged_delta_counts_as_copy: the delta equals a slow export's last shard",
+    raises=AssertionError,
+    strict=True,
+)
+def test_export_that_merges_the_delta_of_a_slow_export_and_drops_an_id_is_new(bank):
+    job, review = Job(bank, "labels", 0), dict.fromkeys(range(10, 4000, 100), 0)
+    job.clock = itertools.count(int(time.time()) - 3000, 40)
+    bank.add_accounts(4001 - bank.account_count)
+    paths = write_ranges(job, range(4000), 2, "first")
+    paths += [job.deliver_rows("delta", {4000: 1}), job.deliver_rows("review-1", review)]
+    job.deliver_rows("manual", {5: 0})
+    job.check_values()
+    job.expected = {}
+    write_ranges(job, range(1, 4001), 2, "second")
+    job.deliver_rows("review-2", review)
+    delete_files(paths)
     job.check_values()

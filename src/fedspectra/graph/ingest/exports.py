@@ -30,7 +30,7 @@ from fedspectra.tables.delta_rewrites import find_rewritten_files
 _SIZE_RATIO = 4
 """The largest ratio between the row counts of two exports' shards."""
 _SAMPLE_SIZE = 256
-_EXTENSION = re.compile(r"(?i)(\.(csv|tsv|txt|parquet|pq|gz|bz2|zst|zstd|snappy))+$")
+EXTENSION = re.compile(r"(?i)(\.(csv|tsv|txt|parquet|pq|gz|bz2|zst|zstd|snappy))+$")
 
 _Directory = tuple[str, ...]
 _Kind = Literal["export", "copy", "undecided", "superseded"]
@@ -50,7 +50,7 @@ class _Names:
     """The directory of each file and its name without the extension, by `path_hash`."""
 
     def __init__(self, paths: Mapping[int, str]) -> None:
-        parts = {file: PurePath(_EXTENSION.sub("", path)).parts for file, path in paths.items()}
+        parts = {file: PurePath(EXTENSION.sub("", path)).parts for file, path in paths.items()}
         self.stems = {file: each[-1] for file, each in parts.items()}
         self.directories = {file: each[:-1] for file, each in parts.items()}
 
@@ -274,14 +274,24 @@ class _Comparison:
         """Return the peers of `file` that can belong to an export after that of `sources`.
 
         Small files count only if they follow all of several sources, whose name `file` lacks.
-        Otherwise they are rather reviews or updates.
+        Otherwise they are rather reviews or updates. If `file` has the name of `sources`, a much
+        larger file that preceded the deleted ones is the export that they correct.
         """
         positions = [self._last_positions[source] for source in sources]
         large_peers, is_resharded = self._select_peers(file), len(sources) > 1 and not has_name
+        deleted = [self._last_positions[each] for each in {*sources} - self._present.rows.keys()]
+        corrected_exports = {
+            peer
+            for peer in large_peers.keys() & self._last_positions.keys()
+            if has_name
+            and self._last_positions[peer] < min(deleted, default=0)
+            and len(self._present.rows[peer]) > _SIZE_RATIO * len(self._present.rows[file])
+        }
         return {
             peer: overlap
             for peer, overlap in self._select_peers(file, minimum_share=0).items()
             if (peer in large_peers or is_resharded)
+            and peer not in corrected_exports
             and (
                 peer not in self._unchanged
                 or self._last_positions[peer] > (min if peer in large_peers else max)(positions)

@@ -46,7 +46,7 @@ def classify_replacement(
     # `replaced` comes from samples, which can miss a shard that passes few rows to its neighbour.
     unsampled = earlier.filter(vanished_at=0).join(rows, "path_hash", "anti")
     unsampled = unsampled.join(replaced, "path_hash", "anti")
-    unsampled = _select_shard_rows(unsampled, sources, rewritten, earlier)
+    unsampled = _select_shard_rows(unsampled, shards, sources, rewritten, earlier)
     is_rewrite = (
         shards.join(sources, "row_hash", "anti").join(unsampled, "row_hash", "anti").is_empty()
         and 2 * len(reviews.join(others, "row_hash", "semi")) > len(reviews)
@@ -66,15 +66,24 @@ def classify_replacement(
 
 
 def _select_shard_rows(
-    deleted: pl.DataFrame, sources: pl.DataFrame, rewritten: pl.DataFrame, earlier: pl.DataFrame
+    deleted: pl.DataFrame,
+    added: pl.DataFrame,
+    sources: pl.DataFrame,
+    rewritten: pl.DataFrame,
+    earlier: pl.DataFrame,
 ) -> pl.DataFrame:
     """Return the `deleted` rows of further shards of `sources`, without those of delta files.
 
     A shard has no id of `sources`. It was delivered with them, or has rows that `rewritten` has.
+    If `added` has no more rows than `sources`, as when an erasure empties the last shard, the
+    delivery may last a minute plus twice the time span of `sources`, up to an hour.
     """
     deleted = deleted.join(sources, "id_hash", "anti")
     duration = _measure_delivery_seconds(pl.concat([sources[deleted.columns], deleted]), earlier)
-    if duration < _MIN_PART_INTERVAL_SECONDS:
+    max_seconds: float = _MIN_PART_INTERVAL_SECONDS
+    if len(added) <= len(sources):
+        max_seconds += 2 * _measure_delivery_seconds(sources, earlier)
+    if duration < min(max_seconds, _MAX_EXPORT_SECONDS):
         return deleted
     return deleted.join(deleted.join(rewritten, "row_hash", "semi"), "path_hash", "semi")
 
@@ -110,7 +119,8 @@ def _classify_shards(
     new_rows = added.join(replaced, "row_hash", "anti")
     # A compaction that includes a correction which no ingest has read also has the earlier row.
     lost_rows = sources.join(added, "row_hash", "anti")
-    if not _has_reissued_overrides(added, sources, rewritten, replaced):
+    kept = earlier.join(rows, ["path_hash", "row_hash"], "semi")
+    if not _has_reissued_overrides(added, sources, rewritten, replaced, kept):
         lost_rows = lost_rows.join(rewritten, "row_hash", "anti")
     duration = _measure_delivery_seconds(sources, earlier)
     if not new_rows.join(lost_rows, "id_hash", "semi").is_empty():
@@ -131,14 +141,20 @@ def _classify_shards(
 
 
 def _has_reissued_overrides(
-    added: pl.DataFrame, sources: pl.DataFrame, rewritten: pl.DataFrame, replaced: pl.DataFrame
+    added: pl.DataFrame,
+    sources: pl.DataFrame,
+    rewritten: pl.DataFrame,
+    replaced: pl.DataFrame,
+    kept: pl.DataFrame,
 ) -> bool:
     """Return whether `added` has new overrides of the export `rewritten`, not copies of reviews.
 
     That holds if `rewritten` has a new row for an id of `added`, or if a file of `added` has a new
-    row and mostly rows of the `replaced` files other than `sources`.
+    row and mostly rows of the `replaced` files other than `sources`. A row of `rewritten` is not
+    new if it is among `kept`, the earlier rows that are still in their files.
     """
-    if len(rewritten.join(replaced, "row_hash", "anti").join(added, "id_hash", "semi")):
+    new_rows = rewritten.join(replaced, "row_hash", "anti").join(kept, "row_hash", "anti")
+    if len(new_rows.join(added, "id_hash", "semi")):
         return True
     overrides = replaced.join(sources, "path_hash", "anti")["row_hash"].implode()
     edited = added.join(added.join(replaced, "row_hash", "anti"), "path_hash", "semi")

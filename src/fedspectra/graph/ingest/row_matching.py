@@ -12,7 +12,7 @@ from pathlib import PurePath
 import polars as pl
 
 from fedspectra.graph.ingest.changes import IngestedPart
-from fedspectra.graph.ingest.exports import find_exports
+from fedspectra.graph.ingest.exports import EXTENSION, find_exports
 
 REWRITE_SECONDS = 3600
 """The longest time between the removal of a row and its return, in either order."""
@@ -273,18 +273,30 @@ def _select_shard_pairs(
     if pairs.is_empty():
         return pairs
     # A row that leaves a list of fraud labels for a file with an unrelated name is a decision.
-    # The names of shards differ only in digits and in the last character before the extension.
     alerts = rows.filter(pl.col("is_fraud").all().over("path_hash"))["path_hash"].unique()
-    names = pl.col("path", "path_source").str.replace_all(r"\d+|[^/.](\.[^/]*)?$", "")
-    decisions = pairs.with_columns(names).filter(
-        pl.col("path") != pl.col("path_source"), pl.col("source").is_in(alerts.implode())
-    )
+    decisions = pairs.filter(~_have_shard_names(), pl.col("source").is_in(alerts.implode()))
     pairs = pairs.join(decisions, ["path_hash", "source"], "anti")
     ids = earlier.filter(vanished_at=0).select("id_hash", "path_hash")
     targets = ids.filter(_has_path_of(pairs)).unique()
     sources = ids.rename({"path_hash": "source"}).join(pairs, "source", "semi").unique()
     overlaps = targets.join(sources, "id_hash")
     return pairs.filter(_has_path_of(targets)).join(overlaps, ["path_hash", "source"], "anti")
+
+
+def _have_shard_names() -> pl.Expr:
+    """Return whether `path` and `path_source` can be the names of two shards of one export.
+
+    Without their extensions, they differ only in digits and in the last character (`xaa`, `xab`),
+    or only in numbers and the separators before them (`fraud`, `fraud-1`).
+    """
+    target, source = (
+        pl.col(name).str.replace(rf"{EXTENSION.pattern}|\.\w{{1,3}}$", "")
+        for name in ("path", "path_source")
+    )
+    return pl.any_horizontal(
+        target.str.replace_all(pattern, "") == source.str.replace_all(pattern, "")
+        for pattern in (r"\d+|[^/]$", r"[-_. ]?\d+")
+    )
 
 
 def _find_overlapping_directories(rows: pl.DataFrame, files: pl.DataFrame) -> pl.Series:
