@@ -9,3 +9,6 @@
 - **Test.** `test_drop_soon_after_the_opening_is_flagged`.
 - **Open,** as an expected failure of that test: a drop that begins while the bank is closed, or within 90 minutes of that. It lacks a level hour before it,
   and equals a quiet day. A missed onset is not tested again.
+
+**Reverted, so the bug is open.** A model testing the fix found `detector17/morning_peak_ends_early`: a daily peak that ended 30 minutes early opened a `drop`,
+with trust 0.01. Morning peaks are usual, and reconciliation finds most drops, so that was the worse error. `test_end_of_the_morning_peak_is_no_drop` shows it.

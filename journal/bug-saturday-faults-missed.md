@@ -14,3 +14,8 @@
 - **Test.** `tests/signature/stream/test_working_days.py`. The script now flags 34 of 36 parts. The documented figures of seeds 7402 to 7405 and 7450 to 7453 are unchanged.
 - **Open,** as expected failures: a day on which the history has no rows, and one that is open for under 3 hours, count as a surge.
   So does a day that was closed in half of the weeks or more. The rows of a short day cannot be told from a weekly batch.
+
+**One week was too little.** A model testing this fix found `detector17/saturday_batch_flagged` and `single_working_saturday`: one batch or one exceptional
+Saturday became a working day, and the next Saturday was flagged. Raising a day now needs two weeks. So with 9 days of history, the faults are missed as
+before, which 17 expected failures show. The tests are `test_returns_of_every_saturday_are_no_incident` and `test_usual_saturday_is_no_drop`.
+Leads from the simulator, not followed: a working Saturday that closes early, a Saturday batch whose rate halves, and Friday's routine on a Saturday.

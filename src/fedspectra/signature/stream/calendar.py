@@ -181,6 +181,7 @@ def _fit_weekly_row_counts(
     lower = np.maximum(lower, recurring)
     nearby_maxima = nearby.max(axis=2)[_DAY_KINDS].ravel()
     is_busier = _compute_envelope(lower, _SHIFT_RADIUS) > _MAX_POOLED_RATIO * nearby_maxima + 1
+    is_busier &= week_counts > 1  # One week may have had an exception or a batch on that day.
 
     maxima = np.zeros(_SLOTS_PER_WEEK)
     np.maximum.at(maxima, week_slots, counts)

@@ -160,12 +160,7 @@ def _measure_fall(slots: Float64Array) -> tuple[float, float, float]:
     seasonal_count, length_ratio = after[:, _CLASS_COUNT].sum(), len(after) / len(before)
     growth = seasonal_count / before[:, _CLASS_COUNT].sum() / length_ratio
     kept_share = new_level / level * max(growth, 1.0)
-    earlier_levels = _compute_levels(slots[:_EARLIER_SLOT_COUNT], _EARLIER_SLOT_COUNT // 6)
-    for block in range(len(earlier_levels)):
-        # Closed hours have level 0, which would make the opening the start of a surge.
-        if not slots[6 * block : 6 * block + 6, _CLASS_COUNT].any():
-            earlier_levels[block] = max(earlier_levels[block], 1.0)
-    lower_level = np.sort(earlier_levels)[2]
+    lower_level = np.sort(_compute_levels(slots[:_EARLIER_SLOT_COUNT], 8))[2]
     kept_share = max(kept_share, new_level / ((_MAX_SPREAD + noise) * lower_level + 1e-9))
     for column in range(_CLASS_COUNT):
         usual_count = before[:, column].sum() * length_ratio * min(growth, 1.0) + 1
