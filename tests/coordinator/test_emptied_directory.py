@@ -30,3 +30,17 @@ async def test_replica_exits_and_rejoins_after_its_directory_is_emptied(tmp_path
         await cluster.start_replicas(1)
         await cluster.stop_replicas(0)
         assert (await cluster.run_round(1, "a")).version == 2
+
+
+@pytest.mark.xfail(
+    reason="deleted_blobs_need_restart: only a start creates blobs/ and copies its files",
+    raises=AssertionError,
+    strict=True,
+)
+async def test_replica_exits_or_recovers_after_its_blobs_are_deleted(tmp_path):
+    async with run_cluster(tmp_path, {"a": 1}, replica_count=3) as cluster:
+        await cluster.run_round(0, "a")
+        directory = cluster.get_data_directory(1) / "blobs"
+        directory.rename(tmp_path / "deleted")
+        await asyncio.wait([cluster.tasks[1]], timeout=EXIT_TIMEOUT)
+        assert cluster.tasks[1].done() or directory.exists()

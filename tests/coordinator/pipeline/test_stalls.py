@@ -168,3 +168,12 @@ async def test_status_names_the_disks_that_stall_a_round(tmp_path):
         await wait_until(
             lambda: "disk of replica-2, replica-3" in observer.get_status().round.reason
         )
+
+
+async def test_replica_without_a_majority_does_not_delay_a_takeover(tmp_path):
+    async with run_cluster(tmp_path, {"a": 1}) as cluster:
+        replica = cluster.replicas[0]
+        replica.driver._active_round = replica.driver._metadata.view.state.round
+        assert replica.create_load_report().is_aggregating
+        replica.health.has_majority = False
+        assert not replica.create_load_report().is_aggregating

@@ -88,7 +88,8 @@ class RoundDriver:
     @property
     def is_aggregating(self) -> bool:
         """Whether the other replicas should wait for this one to commit the current round."""
-        return not self._has_failed and self._active_round == self._metadata.view.state.round
+        can_commit = self._health.has_majority and not self._has_failed
+        return can_commit and self._active_round == self._metadata.view.state.round
 
     def decide_step(self, state: RoundState) -> SealDecision:
         """Return what the round waits for, and when the first replica takes its next step."""
