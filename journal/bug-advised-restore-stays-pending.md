@@ -20,3 +20,14 @@
 
 **Open,** `logged_change_is_not_restored`: beside a damaged database, a version that only the raft log holds is named, but not restored. No fix has been
 attempted. The expected failure is `test_version_that_only_the_log_holds_is_restored`.
+
+## Finds in the advice
+
+A model testing restores followed the advice to its end.
+
+- **`operator14/advice_drops_restored_backup`, fixed.** The advised restore on a lagging replica replaced a pending restore of a backup, and versions 3 to 9 were lost.
+  `has_later_data` judged that founder by the empty log that it had replaced. It now also compares what both restored, unless `--discard-later-data` was passed.
+  The cost is that a deliberate second restore of an older state needs that option. Test: `test_restore_on_a_lagging_replica_does_not_replace_one_from_saved_files`.
+- **A bank named `head`, fixed.** Its key was taken for the head's, and a restore beside a damaged database crashed. Test: `test_bank_named_head_is_no_head_in_the_log`.
+- **`advice_discards_restored_policy`, open.** `RestoredContent` ignores amendments, so the advice can discard a `set-policy` that another replica restored.
+  The last restore announces the loss. No fix has been attempted. The expected failure is `test_advice_keeps_a_policy_that_another_replica_restored`.

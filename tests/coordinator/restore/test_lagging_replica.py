@@ -33,6 +33,7 @@ from tests.coordinator.restore.steps import (
     stop_cluster,
 )
 from tests.coordinator.restore.test_deleted_files import wait_for_records
+from tests.coordinator.restore.test_replicated_state import set_quorum
 from tests.faults.model.state import create_address
 from tests.polling import wait_until
 
@@ -279,3 +280,55 @@ async def test_version_that_only_the_log_holds_is_restored(tmp_path):
                 retire_restore_point(disk, point)
         result = await restore_replica(cluster.load_config(0), None, None)
     assert result.version == 2
+
+
+async def test_restore_on_a_lagging_replica_does_not_replace_one_from_saved_files(tmp_path):
+    async with run_cluster(tmp_path, {"a": 1}, 3) as cluster:
+        await cluster.run_round(0, "a")
+        await cluster.stop_replicas(2)
+        await cluster.run_round(1, "a")
+        await wait_for_records(cluster, 2)
+        header = await cluster.replicas[0].read_header(2)
+        await stop_cluster(cluster, 1)
+        shutil.rmtree(cluster.get_data_directory(0) / "etcd")
+        for index in (0, 2):
+            await restore_replica(cluster.load_config(index), None, None)
+        statuses = [await read_member_status(cluster, index) for index in (0, 2)]
+        assert has_later_data(*statuses)
+        await follow_advice(cluster)
+        await cluster.start_replicas(0, 1, 2)
+        assert await cluster.replicas[2].read_header(2) == header
+
+
+async def test_bank_named_head_is_no_head_in_the_log(tmp_path):
+    async with run_cluster(tmp_path, {"a": 1, "head": 1}) as cluster:
+        await cluster.run_round(0, "a", "head")
+        await revoke_bank(cluster, "head")
+        await wait_for_records(cluster, 1)
+        await stop_cluster(cluster)
+        damage_database(cluster, 0)
+        assert (await restore_replica(cluster.load_config(0), None, None)).version == 1
+
+
+@pytest.mark.xfail(
+    reason="advice_discards_restored_policy: RestoredContent ignores the amendments of a restore",
+    raises=AssertionError,
+    strict=True,
+)
+async def test_advice_keeps_a_policy_that_another_replica_restored(tmp_path):
+    async with run_cluster(tmp_path, {"a": 1}, 3) as cluster:
+        await cluster.run_round(0, "a")
+        await cluster.stop_replicas(2)
+        await cluster.start_replicas(2)  # A ready replica has every file.
+        await cluster.stop_replicas(2)
+        digest = (await cluster.run_round(1, "a")).model_digest
+        await set_quorum(cluster, 80)
+        await wait_for_records(cluster, 3)
+        await stop_cluster(cluster)
+        for index in (0, 1):
+            (cluster.get_data_directory(index) / "blobs" / digest).unlink()
+        for index in range(3):
+            await restore_replica(cluster.load_config(index), None, None)
+        await follow_advice(cluster)
+        await cluster.start_replicas(0, 1, 2)
+        assert cluster.replicas[0].chain.latest.policy.rounds.quorum_percent == 80

@@ -84,6 +84,8 @@ def has_later_data(status: MemberStatus, target: MemberStatus) -> bool:
     change = status.latest_change
     if not (status.has_log or status.is_damaged) or status.epoch == target.epoch:
         return False
+    if _has_restored_more(status, target):
+        return True
     # Release 0.2 reports term 0 for a WAL that it cannot read.
     if change is None or (status.is_damaged and change.term == 0 and not status.replaced_term):
         return True
@@ -99,6 +101,18 @@ def has_later_data(status: MemberStatus, target: MemberStatus) -> bool:
                 return status.latest_change_time * 10**9 > restore_epoch
             return change.epoch == 0 and _may_be_other_history(status, target.origin)
     return True
+
+
+def _has_restored_more(status: MemberStatus, target: MemberStatus) -> bool:
+    """Return whether the pending restore of `status` has content that the one of `target` lacks.
+
+    It may come from a backup or from saved files, which the replaced log does not show.
+    """
+    own, other = status.restored_content, target.restored_content
+    has_consent = target.discard_limit and target.discard_limit.log_index == MAX_LOG_INDEX
+    if own is None or other is None or has_consent:
+        return False
+    return not other.includes_versions(own) or own.change_count > other.change_count
 
 
 def _may_be_other_history(status: MemberStatus, origin: HistoryIds) -> bool:

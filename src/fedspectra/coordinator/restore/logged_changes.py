@@ -18,7 +18,7 @@ logger = logging.getLogger(__name__)
 
 _AUDIT_PREFIX = b"/fedspectra/audit/"
 _HEAD_MARKER = b'"header_digest"'
-_HEAD_SUFFIX = b"/head"
+_HEAD_KEY = b"/fedspectra/state/head"
 _REQUEST_PUT, _REQUEST_TRANSACTION = 4, 6
 _TRANSACTION_BRANCHES = (2, 3)
 _OPERATION_PUT, _OPERATION_TRANSACTION = 2, 4
@@ -85,7 +85,7 @@ def read_logged_changes(wal_directory: Path, log: LogSummary) -> LoggedChanges:
                 if key.startswith(_AUDIT_PREFIX):
                     records = decode_message(value, list[AuditRecord])
                     operations.append((key.removeprefix(_AUDIT_PREFIX).decode(), records))
-                elif key.endswith(_HEAD_SUFFIX):
+                elif key == _HEAD_KEY:
                     # The log may have the heads of every earlier format.
                     head = msgspec.json.decode(value)
                     head_versions[head["header_digest"]] = head["header"]["version"]
