@@ -102,7 +102,8 @@ class Load:
                     raise
             except (CertificateError, ssl.SSLError):
                 # Only a kit with a new key may fail, until its certificate follows.
-                if not (kit_directory / "request.pem").exists():
+                markers = (kit_directory / "request.pem", self._directory / f"new-key-{client}")
+                if not any(path.exists() for path in markers):
                     raise
             await asyncio.sleep(RESTART_DELAY)
 

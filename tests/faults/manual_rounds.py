@@ -84,6 +84,8 @@ async def change_account_count(cluster: Cluster, client: str, account_count: int
             await operator.revoke(client)
         elif (enrollment := (await operator.get_enrollments())[client]).revoked:
             kit = cluster.directory / "kits" / "banks" / client
+            # The key changes before request.pem exists, and the load may read it in between.
+            (cluster.directory / f"new-key-{client}").touch()
             write_request(kit, new_key=True)
             await enroll_bank(operator, client, kit / "request.pem", account_count, kit)
         else:
