@@ -1,8 +1,12 @@
-# Open: a replica whose `blobs/` is deleted needs a restart
+# A replica whose `blobs/` was deleted needed a restart
 
 `deleted_blobs_need_restart`, found by a model testing emptied data directories.
 
-- **How it showed.** After `blobs/` or `staging/` was deleted, the replica stayed ready and logged write errors. The other two committed.
-- **Cause.** Only a start creates these directories, and the monitor watches only `etcd/`.
-- **Open.** No fix has been attempted. Left to try: watch these directories too.
-- **Test.** `test_replica_exits_or_recovers_after_its_blobs_are_deleted`, an expected failure.
+- **Symptom.** After `blobs/` or `staging/` was deleted, the replica stayed ready and logged write errors. The other two committed.
+- **Cause.** Only a start creates these directories, and the monitor watched only `etcd/`. The same held for `packs/`, `segments/`,
+  `totals/`, `heads/`, `heads/written/` and `lost/`.
+- **Fix.** The replica exits if one of the eight is absent in two consecutive checks. The next start creates it and copies the files.
+- **Limits.** A directory that is created again at once accepts writes, so the replica continues. Its files count as deleted ones,
+  which reads and the scrub fetch from the peers.
+- **Cost.** Eight more `stat` calls every 0.5 s. The exit is a restart, which halts 3 replicas while another is gone.
+- **Tests.** The last two in `tests/coordinator/test_emptied_directory.py`.

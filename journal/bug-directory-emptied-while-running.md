@@ -8,6 +8,6 @@ Found by a model testing the replicas.
 - **Fix.** The replica compares the directory whose lock it holds with the one at the path of `etcd/`, and exits if that is absent or
   another. The next start is an ordinary one on an empty disk.
 - **Rejected.** Creating the directories again in the running process, whose memory says that it has verified every file.
-- **Limits.** The deletion of only `blobs/` or `staging/` counts as a failing disk, and needs a restart by the operator.
+- **Limits.** The deletion of only `blobs/` or `staging/` is [a bug of its own](bug-deleted-blobs-need-restart.md).
 - **Cost.** Two `stat` calls every 0.5 s. Moving `etcd/` away now ends a running replica.
 - **Test.** `tests/coordinator/test_emptied_directory.py`.

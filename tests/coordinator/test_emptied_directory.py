@@ -5,6 +5,7 @@ import shutil
 
 import pytest
 
+from fedspectra.coordinator.storage.disk import DiskStore
 from fedspectra.protocol.errors import StorageError
 from tests.coordinator.cluster import run_cluster
 
@@ -32,15 +33,26 @@ async def test_replica_exits_and_rejoins_after_its_directory_is_emptied(tmp_path
         assert (await cluster.run_round(1, "a")).version == 2
 
 
-@pytest.mark.xfail(
-    reason="deleted_blobs_need_restart: only a start creates blobs/ and copies its files",
-    raises=AssertionError,
-    strict=True,
-)
-async def test_replica_exits_or_recovers_after_its_blobs_are_deleted(tmp_path):
+@pytest.mark.parametrize("name", ["blobs", "staging"])
+async def test_replica_exits_and_recovers_after_a_subdirectory_is_deleted(tmp_path, name):
     async with run_cluster(tmp_path, {"a": 1}, replica_count=3) as cluster:
-        await cluster.run_round(0, "a")
-        directory = cluster.get_data_directory(1) / "blobs"
-        directory.rename(tmp_path / "deleted")
+        manifest = await cluster.run_round(0, "a")
+        directory = cluster.get_data_directory(1)
+        (directory / name).rename(tmp_path / "deleted")
         await asyncio.wait([cluster.tasks[1]], timeout=EXIT_TIMEOUT)
-        assert cluster.tasks[1].done() or directory.exists()
+        assert cluster.tasks[1].done()
+        with pytest.raises(StorageError, match=f"{name} was deleted"):
+            await cluster.tasks.pop(1)
+        await cluster.start_replicas(1)
+        assert (directory / "blobs" / manifest.model_digest).exists()
+        await cluster.stop_replicas(0)
+        assert (await cluster.run_round(1, "a")).version == 2
+
+
+def test_every_subdirectory_of_the_store_is_monitored(tmp_path):
+    disk = DiskStore(tmp_path / "data")
+    for directory in list((tmp_path / "data").rglob("*")):
+        assert not disk.list_missing_directories()
+        directory.rename(tmp_path / "deleted")
+        assert min(disk.list_missing_directories()) == directory
+        (tmp_path / "deleted").rename(directory)

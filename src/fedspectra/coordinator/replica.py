@@ -127,7 +127,9 @@ class Replica:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(follow_configuration(self.config, lambda: self.is_ready))
                 tasks.create_task(self.member.run())
-                tasks.create_task(self.member.monitor_directory())
+                tasks.create_task(
+                    self.member.monitor_directory(self.store.disk.list_missing_directories)
+                )
                 await self.member.wait_until_ready()
                 tasks.create_task(self.metadata.run())
                 await self.metadata.start_incarnation()

@@ -10,6 +10,8 @@ import contextlib
 import logging
 import os
 import random
+from collections.abc import Callable
+from pathlib import Path
 
 import aiohttp
 
@@ -112,13 +114,21 @@ class EtcdMember:
                 except (InvalidDataError, EtcdError, OSError) as error:
                     await self._handle_failure(error)
 
-    async def monitor_directory(self) -> None:
-        """Raise StorageError once the directory that `run` has locked is no longer at its path.
+    async def monitor_directory(self, list_missing_directories: Callable[[], set[Path]]) -> None:
+        """Raise StorageError once the directory that `run` has locked is no longer at its path, or
+        two consecutive calls of the blocking `list_missing_directories` return the same path.
 
         Only a start creates and locks the directories, and verifies the files in them.
         """
         await self._storage_opened.wait()
+        missing: set[Path] = set()
         while not await asyncio.to_thread(self._is_directory_replaced):
+            previous, missing = missing, await asyncio.to_thread(list_missing_directories)
+            if deleted := previous & missing:
+                raise StorageError(
+                    f"{min(deleted)} was deleted while the replica was running. "
+                    "Start the replica again; it then copies the missing files from its peers."
+                )
             await asyncio.sleep(DIRECTORY_CHECK_INTERVAL)
         raise StorageError(
             f"{self._storage.directory} was deleted or replaced while the replica was running. "

@@ -93,7 +93,7 @@ class DiskStore:
         self._lost_directory = data_directory / "lost"
         self._staging_directory = data_directory / "staging"
         create_directory(data_directory)
-        for directory in (
+        self._directories = (
             self._blob_directory,
             data_directory / "packs",
             self.segment_directory,
@@ -102,7 +102,8 @@ class DiskStore:
             self.write_record_directory,
             self._lost_directory,
             self._staging_directory,
-        ):
+        )
+        for directory in self._directories:
             directory.mkdir(exist_ok=True)
         sync_directory(data_directory)
         sync_directory(self.head_directory)
@@ -115,6 +116,17 @@ class DiskStore:
         for name in ("blobs", "packs", "segments", "totals", "heads", "staging"):
             if (data_directory / name).stat().st_mode & 0o077:
                 (data_directory / name).chmod(0o700)
+
+    def list_missing_directories(self) -> set[Path]:
+        """Return the subdirectories that were deleted. Any other error of `stat` is ignored."""
+        missing = set()
+        for directory in self._directories:
+            try:
+                directory.stat()
+            except OSError as error:
+                if isinstance(error, FileNotFoundError):
+                    missing.add(directory)
+        return missing
 
     def write_blob(self, digest: Digest, parts: Sequence[Buffer]) -> None:
         """Store the concatenation of `parts` durably, with a record for `has_write_record`."""
