@@ -6,7 +6,16 @@
 - **Cause.** The check of spellings padded only the front of an id.
 - **Fix.** It also pads and unpads each field. Loose matching keeps inner zeros, so the error asks for one spelling in all files.
 - **Cost.** Two more spellings per sampled id.
-- **Open,** an expected failure, and the script's last case. A stated `id_matching` switches the check off, so under loose matching the ids
+- **At first left open,** the script's last case. A stated `id_matching` switches the check off, so under loose matching the ids
   still miss each other. No key can join them: `30-000162-8` must equal `300001628`, and `30-162-8` must equal `301628`. A refusal would need the
-  accounts' fields, which loose matching does not store. It has not been built.
+  accounts' fields, which loose matching does not store.
 - **Test.** `tests/graph/test_misspelled_ids.py::test_fields_with_other_padding_are_refused`.
+
+**Now also refused under loose matching.**
+
+- **Fix.** Each part of the accounts records the minimum width of each inner field. A sampled id that is no account is padded or unpadded to
+  those widths, and counts as misspelled if it then is one. The limit is the usual tenth of a part.
+- **Rejected.** Unpadding without the widths: the new sub-account `1000-01` would equal the account `100-01`.
+- **Cost.** A first ingest of 10M ids of three fields under loose matching took 11.1 to 11.6 s, against 8.8 to 10.9 s (three runs each, 2 threads, a busy
+  machine). As under default matching, accounts without separators, such as `300001628`, give no widths.
+- **Test.** `tests/graph/test_misspelled_ids.py::test_loose_matching_refuses_only_other_padding`.

@@ -1,5 +1,8 @@
 """Ids that are accounts only under another spelling."""
 
+import string
+from itertools import pairwise, product
+
 import numpy as np
 import polars as pl
 import pytest
@@ -232,11 +235,6 @@ def test_sub_account_0_in_another_notation_is_refused(tmp_path, spelling, is_rev
         ingest_ids(tmp_path, [accounts], endpoints, id_matching="loose")
 
 
-@pytest.mark.xfail(
-    reason="bank13/unpadded_fields_miss_accounts: a loose key has no fields",
-    raises=pytest.fail.Exception,
-    strict=True,
-)
 def test_fields_with_other_padding_are_refused_under_loose_matching(tmp_path):
     ids = ["30-000162-8"]
     with pytest.raises(InputError):
@@ -287,12 +285,89 @@ def test_misspelled_updates_that_repeat_in_every_chunk_are_refused(tmp_path):
         ingest_ids(tmp_path, [ids[:1000], updates], ids[:100], account_updates=True)
 
 
-@pytest.mark.xfail(
-    reason="first_accounts_part_unchecked: the first part is not compared with its own ids",
-    raises=pytest.fail.Exception,
-    strict=True,
-)
 def test_misspelled_updates_in_the_first_accounts_part_are_refused(tmp_path):
     ids = pl.concat([PADDED_IDS[:200], PADDED_IDS[:200].str.strip_chars_start("0")])
     with pytest.raises(InputError, match="another spelling"):
         ingest_ids(tmp_path, [ids], ids[:100], account_updates=True)
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_misspelled_updates_are_refused_however_the_accounts_are_cut(tmp_path, seed):
+    generator = np.random.default_rng(seed)
+    patterns = [("{:08}", "{}"), ("AB{}", "ab{}"), ("30-{:06}-8", "30-{}-8"), ("7-{}", "7{}")]
+    numbers = generator.choice(50_000, 300, replace=False)
+    ids = pl.Series([each.format(number) for each in patterns[seed % 4] for number in numbers])
+    cuts = [0, *sorted(generator.choice(np.arange(1, 600), seed % 3, replace=False)), 600]
+    parts = [ids[int(start) : int(stop)] for start, stop in pairwise(cuts)]
+    with pytest.raises(InputError, match=r"updated ids .* another spelling"):
+        ingest_ids(tmp_path, parts, ids[:100], account_updates=True)
+
+
+def test_misspelled_updates_in_a_later_chunk_of_the_first_part_are_refused(tmp_path):
+    ids = create_padded_ids(1_500_000, 1_500_000)
+    rows = pl.concat([ids, ids[:500_000].str.strip_chars_start("0")])
+    with pytest.raises(InputError, match=r"updated ids .* another spelling"):
+        ingest_ids(tmp_path, [rows], ids[:100], account_updates=True)
+
+
+@pytest.mark.parametrize(
+    ("ids", "options"),
+    [
+        (["7", "007", "8"], {}),
+        ([*map("".join, product("1", *[string.digits + string.ascii_letters] * 3))], {}),
+        ([f"{branch}-{number}" for branch in range(120) for number in range(120)], {}),
+        (
+            [f"{number:0{width}}" for width in (1, 4) for number in range(99)],
+            {"id_matching": "exact"},
+        ),
+    ],
+    ids=["few", "base62", "branches", "exact"],
+)
+def test_distinct_accounts_with_similar_ids_in_one_part_are_read(tmp_path, ids, options):
+    graph = ingest_ids(tmp_path, [ids * 2], ids[:3], account_updates=True, **options)
+    assert graph.account_count == len(ids)
+
+
+@pytest.mark.parametrize("table", ["transfers", "labels", "updates", None])
+@pytest.mark.parametrize("are_accounts_padded", [False, True])
+@pytest.mark.parametrize("pattern", ["30-{:0{}}-8", "001/{:0{}}", "AB_{:0{}}_7"])
+def test_loose_matching_refuses_only_other_padding(tmp_path, pattern, are_accounts_padded, table):
+    numbers = np.random.default_rng(0).choice(5000, 40, replace=False)
+    widths = (6, 1) if are_accounts_padded else (1, 6)
+    ids, other_ids = ([pattern.format(number, width) for number in numbers] for width in widths)
+    options = {"id_matching": "loose", "account_updates": True}
+    if table is None:
+        joined = pl.Series(ids).str.to_lowercase().str.replace_all(r"[\W_]", " ")
+        assert ingest_ids(tmp_path, [ids, joined], joined, joined, **options).node_count == 40
+        return
+    arguments = {
+        "transfers": ([ids], other_ids),
+        "labels": ([ids], ids, other_ids),
+        "updates": ([ids, other_ids], ids),
+    }[table]
+    with pytest.raises(InputError, match=r"another spelling.*Pad the fields"):
+        ingest_ids(tmp_path, *arguments, **options)
+
+
+def test_loose_matching_reads_new_sub_accounts_that_equal_others_without_padding(tmp_path):
+    ids, new_ids = ([f"{number * factor}-01" for number in range(100, 200)] for factor in (1, 10))
+    graph = ingest_ids(tmp_path, [ids, new_ids], ids, id_matching="loose", account_updates=True)
+    assert graph.account_count == 200
+
+
+def test_loose_matching_sets_aside_a_small_part_with_other_padding_in_a_later_ingest(tmp_path):
+    ids = pl.Series([f"30-{number:06}-8" for number in range(20)])
+    pl.DataFrame({"account_id": ids}).write_csv(tmp_path / "accounts.csv")
+    (tmp_path / "transfers").mkdir()
+    source = BankSource(
+        accounts=tmp_path / "accounts.csv",
+        transfers=tmp_path / "transfers",
+        id_matching="loose",
+        settle_seconds=0,
+    )
+    for index in range(200):
+        sources = ids.str.replace("-0000", "-") if index == 100 else ids
+        pl.DataFrame({"src": sources, "dst": ids}).write_csv(tmp_path / f"transfers/{index}.csv")
+        if index in (0, 199):
+            graph = GraphStore(tmp_path / "store").ingest(source)
+    assert (graph.node_count, graph.transfer_count) == (20, 199 * 20)

@@ -1,7 +1,7 @@
 """Splits a file into chunks that threads decode and convert at the same time."""
 
 from collections import deque
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from concurrent.futures import Future
 from copy import copy
 from functools import partial
@@ -22,6 +22,13 @@ class Chunk(NamedTuple):
 
     frame: pl.DataFrame
     formats: Formats
+    exact_ids: Mapping[str, pl.Series]
+    """By role, the ids of `frame` before loose matching. It is empty under other matching."""
+
+    def select_ids(self, role: str) -> pl.DataFrame:
+        """Return the column `role` as `id`, and its ids before loose matching as `exact_id`."""
+        ids = self.frame[role]
+        return pl.DataFrame({"id": ids, "exact_id": self.exact_ids.get(role, ids)})
 
 
 def iter_chunks(part: Part, table: Table) -> Iterator[Callable[[], Chunk]]:
@@ -80,4 +87,4 @@ def _convert_chunk(
         end.set_exception(error)
         raise
     end.set_result(context)
-    return Chunk(rows, context.formats)
+    return Chunk(rows, context.formats, context.exact_ids)

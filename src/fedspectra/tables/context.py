@@ -76,6 +76,8 @@ class FileContext:
     record_offset: int = 0
     """The same for a CSV file's records, which include the header and rows of empty cells."""
     formats: Formats = field(default_factory=dict)
+    exact_ids: Mapping[str, pl.Series] = field(default_factory=dict)
+    """By role, the last batch's ids before loose matching. It is empty under other matching."""
 
     def get_format(self, name: str) -> str | None:
         """Return the format `name` if an option or an earlier value has fixed it."""

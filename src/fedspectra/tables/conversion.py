@@ -13,6 +13,7 @@ from fedspectra.tables.features import (
     plan_features,
     select_feature_columns,
 )
+from fedspectra.tables.id_fields import record_field_widths
 from fedspectra.tables.identifiers import (
     apply_id_matching,
     convert_ids,
@@ -170,6 +171,9 @@ class Converter:
         ids, others = apply_id_matching(exact_ids, context), []
         if context.options.id_matching == "loose":
             record_id_suffixes(batch[self.roles[role]], role, context)
+            context.exact_ids = {**context.exact_ids, role: exact_ids}
+            if role == "account_id":
+                record_field_widths(exact_ids, context)
         has_exact_codes = role == "account_id" and ids is not exact_ids
         if context.options.columns.get("account_bank"):
             banks = batch[self.roles[bank_role]]

@@ -56,6 +56,11 @@ def apply_id_matching(ids: pl.Series, context: FileContext) -> pl.Series:
     """Return the results of `convert_ids` as `id_matching` spells them."""
     if context.options.id_matching != "loose" or ids.dtype != pl.String:
         return ids
+    return normalize_loose_ids(ids)
+
+
+def normalize_loose_ids(ids: pl.Series) -> pl.Series:
+    """Return the String `ids` in upper case, without punctuation and leading zeros."""
     text = _remove_zero_fractions(ids).str.to_uppercase().str.replace_all(r"(^-)|[\W_]", "${1}")
     return text.str.replace(r"^0+(.)", "${1}")
 

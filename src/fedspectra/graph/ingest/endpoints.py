@@ -12,8 +12,13 @@ import polars as pl
 from numpy.typing import NDArray
 
 from fedspectra.graph.ingest.builder import SnapshotBuilder
+from fedspectra.graph.ingest.new_accounts import NewAccountSample
 from fedspectra.graph.ingest.problems import EndpointError
+from fedspectra.tables.chunks import Chunk
+from fedspectra.tables.context import Formats
 from fedspectra.tables.conversion import CASH_PREFIX
+from fedspectra.tables.id_fields import ID_FIELD, pad_inner_fields, parse_field_widths
+from fedspectra.tables.identifiers import normalize_loose_ids
 from fedspectra.tables.keys import compute_node_keys
 from fedspectra.tables.routing import canonicalize_qualified_ids
 from fedspectra.tables.row_kinds import MIN_NEGATIVE_SHARE, STATEMENT_ADVICE
@@ -24,7 +29,6 @@ _LARGE_SAMPLE_SIZE = 8192
 _MIN_ROW_COUNT = 5
 _MIN_SHARE = 0.1
 _SHAPE_LIMIT = 4
-_FIELD = re.compile(r"[^\W_]+")
 
 
 @dataclass
@@ -53,26 +57,36 @@ class _SpellingEstimate:
 class EndpointChecker:
     """Refuses transfers that load but would give a wrong graph with the accounts of `builder`."""
 
-    def __init__(self, builder: SnapshotBuilder, table: Table) -> None:
+    def __init__(self, builder: SnapshotBuilder, table: Table, account_formats: Formats) -> None:
+        self._account_formats = account_formats
         self._builder, self._options = builder, table.options
         self._is_one_file = len(table.parts) == 1
         self._estimates: defaultdict[str, _SpellingEstimate] = defaultdict(_SpellingEstimate)
         self._added_keys = np.empty(0, np.uint64)
         """The accounts that the part's chunks with misspelled updates have added."""
+        self._new_accounts = NewAccountSample()
 
     def start_part(self) -> None:
         """Discard the samples of the previous part."""
         self._estimates.clear()
+        self._new_accounts = NewAccountSample()
         self._added_keys = np.empty(0, np.uint64)
 
     def check_spelling(self, origin: str) -> None:
         """Raise `EndpointError` if a tenth of a column is misspelled since `start_part`."""
         for kind, estimate in self._estimates.items():
             estimate.check_share(origin, kind, _MIN_ROW_COUNT if kind in ("src", "dst") else 1)
+        is_qualified = bool(self._options.columns.get("account_bank"))
+        respelled = self._new_accounts.list_respelled(is_qualified=is_qualified)
+        misspelled = [pair for pair in respelled if not _have_different_fields(*pair)]
+        if len(misspelled) >= _MIN_ROW_COUNT:
+            share = self._new_accounts.estimate_share(len(misspelled))
+            if share >= _MIN_SHARE:
+                raise _create_spelling_error(origin, "updated", misspelled, share)
 
-    def check_transfers(self, transfers: pl.DataFrame, origin: str) -> None:
+    def check_transfers(self, chunk: Chunk, origin: str) -> None:
         """Raise `EndpointError` if a part's first chunk has no account, or rows of statements."""
-        sample = _sample_rows(transfers, [len(transfers)], _SAMPLE_SIZE)
+        sample = _sample_rows(chunk.frame, [len(chunk.frame)], _SAMPLE_SIZE)
         for role in ("src", "dst"):
             is_cash = sample[role].cast(pl.String).str.starts_with(CASH_PREFIX)
             if self._is_one_file and len(sample) >= _MIN_ROW_COUNT and is_cash.all():
@@ -82,7 +96,7 @@ class EndpointChecker:
         # A part can be too small for `_MIN_ROW_COUNT`, but some endpoint must be an account.
         if not any(self._find_accounts(sample[role]).any() for role in ("src", "dst")):
             for role in ("src", "dst"):
-                self._sample_spelling(estimate := _SpellingEstimate(), transfers[role], 1)
+                self._sample_spelling(estimate := _SpellingEstimate(), chunk.select_ids(role), 1)
                 estimate.check_share(origin, role, 1)
         # A later, small part can consist of refunds.
         if self._is_first() and "amount" in sample.columns and not self._options.negative_amounts:
@@ -95,44 +109,52 @@ class EndpointChecker:
                     f"endpoint column has only the bank's own accounts, {STATEMENT_ADVICE}"
                 )
 
-    def sample_endpoints(self, transfers: pl.DataFrame) -> None:
+    def sample_endpoints(self, chunk: Chunk) -> None:
         """Count the misspelled account ids of a chunk for `check_spelling`."""
         for role in ("src", "dst"):
-            self._sample_spelling(self._estimates[role], transfers[role], _MIN_ROW_COUNT)
+            self._sample_spelling(self._estimates[role], chunk.select_ids(role), _MIN_ROW_COUNT)
 
-    def sample_labels(self, labels: pl.DataFrame) -> None:
+    def sample_labels(self, chunk: Chunk) -> None:
         """Count the misspelled ids of a chunk, whose labels would never apply."""
         if self._builder.accounts:
-            self._sample_spelling(self._estimates["labelled"], labels["account_id"], 1)
+            self._sample_spelling(self._estimates["labelled"], chunk.select_ids("account_id"), 1)
 
-    def sample_updates(self, accounts: pl.DataFrame) -> None:
+    def sample_updates(self, chunk: Chunk) -> None:
         """Count the misspelled ids of a chunk, whose rows would add accounts."""
-        ids, estimate = accounts["account_id"], self._estimates["updated"]
+        ids, estimate = chunk.select_ids("account_id"), self._estimates["updated"]
         self._sample_spelling(estimate, ids, 1)
         if estimate.misspelled:
             # These ids are accounts in the part's next chunks, but must still count as misspelled.
-            keys = compute_node_keys(ids)
+            keys = compute_node_keys(ids["id"])
             self._added_keys = np.append(self._added_keys, keys[~self._builder.find_accounts(keys)])
+
+    def sample_new_accounts(self, chunk: Chunk) -> None:
+        """Sample a chunk of accounts, whose rows can update the accounts of their own part."""
+        if not self._options.id_matching:
+            ids = chunk.frame["account_id"]
+            self._new_accounts.add_ids(ids.filter(~self._find_accounts(ids)), len(ids))
 
     def has_accounts(self) -> bool:
         """Return whether the builder has an account that a further part could update."""
         return bool(self._builder.accounts and self._builder.accounts.nodes.length)
 
-    def may_refuse(self, transfers: pl.DataFrame, row_counts: Sequence[int]) -> bool:
-        """Return whether the parts in `transfers`, of `row_counts` rows, need a check each."""
-        sample = _sample_rows(transfers, row_counts, _SAMPLE_SIZE)
+    def may_refuse(self, chunk: Chunk, row_counts: Sequence[int]) -> bool:
+        """Return whether the parts in `chunk`, of `row_counts` transfers, need a check each."""
         return self._is_first() or any(
-            self._find_misspelled(sample[role]) for role in ("src", "dst")
+            self._find_misspelled(_sample_rows(chunk.select_ids(role), row_counts, _SAMPLE_SIZE))
+            for role in ("src", "dst")
         )
 
-    def _sample_spelling(self, estimate: _SpellingEstimate, ids: pl.Series, min_count: int) -> None:
-        """Add a sample of `ids`, a column of one chunk, to `estimate`.
+    def _sample_spelling(
+        self, estimate: _SpellingEstimate, ids: pl.DataFrame, min_count: int
+    ) -> None:
+        """Add a sample of `ids`, a result of `Chunk.select_ids`, to `estimate`.
 
         A moved separator is weak evidence. It counts only from a `min_count` of `_MIN_ROW_COUNT`.
         """
         # The small sample shows whether any are misspelled, but not reliably how many.
         for size in (_SAMPLE_SIZE, _LARGE_SAMPLE_SIZE):
-            sample = _sample_rows(ids.to_frame(), [len(ids)], size).to_series()
+            sample = _sample_rows(ids, [len(ids)], size)
             misspelled = self._find_misspelled(sample)
             if min_count < _MIN_ROW_COUNT:
                 misspelled = [pair for pair in misspelled if not _have_different_fields(*pair)]
@@ -143,8 +165,11 @@ class EndpointChecker:
     def _is_first(self) -> bool:
         return not (self._builder.transfers and self._builder.transfers.row_count)
 
-    def _find_misspelled(self, ids: pl.Series) -> list[tuple[str, str]]:
-        """Return each of `ids` that is an account only if it is respelled, with that account."""
+    def _find_misspelled(self, sample: pl.DataFrame) -> list[tuple[str, str]]:
+        """Return each id of `sample` that is an account only if respelled, with that account."""
+        if self._options.id_matching == "loose":
+            return self._find_other_padding(sample)
+        ids = sample["id"]
         are_integers = ids.dtype.is_integer() and self._account_ids.dtype.is_integer()
         if self._options.id_matching or are_integers:
             return []
@@ -162,6 +187,20 @@ class EndpointChecker:
         is_account = self._find_accounts(pl.Series([new for _, new in pairs], dtype=pl.String))
         accounts = dict(compress(pairs, is_account))
         return [(text, accounts[text]) for text in unmatched if text in accounts]
+
+    def _find_other_padding(self, sample: pl.DataFrame) -> list[tuple[str, str]]:
+        """Return `_find_misspelled` under loose matching, which keeps the zeros of inner fields."""
+        widths = parse_field_widths(self._account_formats)
+        if not widths or sample["exact_id"].dtype != pl.String:
+            return []
+        ids, exact_ids = sample.filter(~self._find_accounts(sample["id"])).drop_nulls()
+        padded = pl.Series([pad_inner_fields(text, widths) for text in exact_ids], dtype=pl.String)
+        prefixes = pl.Series(
+            [self._split_bank(text)[0] for text in ids.cast(pl.String)], dtype=pl.String
+        )
+        is_account = self._find_accounts(prefixes + normalize_loose_ids(padded))
+        pairs = compress(zip(exact_ids, padded, strict=True), is_account)
+        return [pair for pair in pairs if _differ_in_inner_padding(*pair)]
 
     def _split_bank(self, text: str) -> tuple[str, str]:
         """Return the "BANK/" of a bank-qualified id, or "", and the rest of `text`."""
@@ -221,20 +260,20 @@ def _have_different_fields(first_id: str, second_id: str) -> bool:
 
 def _differ_in_inner_padding(first_id: str, second_id: str) -> bool:
     """Return whether the ids are equal only without the zeros that loose matching keeps."""
-    first, second = (_FIELD.findall(text.upper()) for text in (first_id, second_id))
+    first, second = (ID_FIELD.findall(text.upper()) for text in (first_id, second_id))
     are_equal = [field.lstrip("0") for field in first] == [field.lstrip("0") for field in second]
     return are_equal and "".join(first).lstrip("0") != "".join(second).lstrip("0")
 
 
 def _pad_fields(text: str, template: str) -> list[str]:
     """Return `text` with the separators of `template`: with its fields' widths, and unpadded."""
-    fields = [field.lstrip("0") or "0" for field in _FIELD.findall(text)]
-    if len(fields) < 2 or len(fields) != len(_FIELD.findall(template)):
+    fields = [field.lstrip("0") or "0" for field in ID_FIELD.findall(text)]
+    if len(fields) < 2 or len(fields) != len(ID_FIELD.findall(template)):
         return []
     padded, unpadded = iter(fields), iter(fields)
     return [
-        _FIELD.sub(lambda slot: next(padded).zfill(len(slot[0])), template),
-        _FIELD.sub(lambda _: next(unpadded), template),
+        ID_FIELD.sub(lambda slot: next(padded).zfill(len(slot[0])), template),
+        ID_FIELD.sub(lambda _: next(unpadded), template),
     ]
 
 

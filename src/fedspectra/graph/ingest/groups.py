@@ -49,7 +49,7 @@ def read_group(
         for stop, count in zip(np.cumsum(row_counts), row_counts, strict=True):
             if np.count_nonzero(is_negative[stop - count : stop]) > MIN_NEGATIVE_SHARE * count:
                 reject_double_entries(frame.slice(stop - count, count), first.context)
-    return Chunk(frame, first.context.formats), batch
+    return Chunk(frame, first.context.formats, first.context.exact_ids), batch
 
 
 def _can_join(group: Sequence[Part], part: Part) -> bool:

@@ -16,22 +16,22 @@ class SubAccountChecker:
 
     def __init__(self, builder: SnapshotBuilder, account_formats: Iterable[Formats]) -> None:
         self._builder = builder
-        self._account_formats: dict[str, str] = {}
+        self.account_formats: dict[str, str] = {}
         for formats in account_formats:
             self.add_account_formats(formats)
 
     def add_account_formats(self, formats: Formats) -> None:
         """Record the `formats` of another part of the accounts table."""
-        self._account_formats.update(formats)
+        self.account_formats.update(formats)
 
     def check_ids(self, rows: pl.DataFrame, formats: Formats, origin: str) -> None:
         """Raise `EndpointError` if `rows` have 47110-00 for the account 47110.00, or the reverse.
 
         Without any id such as 47110.01 or 47110-00, 7.00 is the integer 7 and unrelated to 700.
         """
-        digit_counts = _get_digit_counts({**self._account_formats, **formats}, SUB_ACCOUNT_FORMAT)
+        digit_counts = _get_digit_counts({**self.account_formats, **formats}, SUB_ACCOUNT_FORMAT)
         account_counts = _get_digit_counts(
-            self._account_formats, f"{ZERO_FRACTION_FORMAT} account_id"
+            self.account_formats, f"{ZERO_FRACTION_FORMAT} account_id"
         )
         for role in filter(rows.columns.__contains__, ("account_id", "src", "dst")):
             own_counts = _get_digit_counts(formats, f"{ZERO_FRACTION_FORMAT} {role}")

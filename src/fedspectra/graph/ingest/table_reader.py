@@ -70,7 +70,8 @@ class TableReader:
             self._groups += group_parts(parts) if is_grouped else ([part] for part in parts)
         stored_parts = (*change.kept, *change.copied.values())
         self._formats = SharedFormats((part.path, part.formats) for part in stored_parts)
-        self._endpoints, self._sub_accounts = EndpointChecker(builder, table), sub_accounts
+        self._endpoints = EndpointChecker(builder, table, sub_accounts.account_formats)
+        self._sub_accounts = sub_accounts
         self._added: list[IngestedPart] = []
         self._is_builder_valid = True
 
@@ -196,7 +197,7 @@ class TableReader:
                     self._endpoints.check_spelling(part.name)
                 if batch.row_count:
                     if self._name == "transfers" and not formats:
-                        self._endpoints.check_transfers(chunk.frame, part.name)
+                        self._endpoints.check_transfers(chunk, part.name)
                     self._formats.add_file(part.name, formats := chunk.formats)
                 summaries += getattr(batch, "summaries", [RowSummary(batch.row_count)])
                 self._add_batch(batch)
@@ -216,11 +217,13 @@ class TableReader:
         if self._name != "accounts" or self._is_merged:
             self._sub_accounts.check_ids(chunk.frame, chunk.formats, origin)
         if self._name == "transfers":
-            self._endpoints.sample_endpoints(chunk.frame)
+            self._endpoints.sample_endpoints(chunk)
         elif self._name == "labels":
-            self._endpoints.sample_labels(chunk.frame)
-        elif is_update:
-            self._endpoints.sample_updates(chunk.frame)
+            self._endpoints.sample_labels(chunk)
+        elif self._is_merged:
+            self._endpoints.sample_new_accounts(chunk)
+            if is_update:
+                self._endpoints.sample_updates(chunk)
 
     def _try_add_group(
         self, group: Sequence[Part], stream: Iterator[_Result], progress: ProgressLog
@@ -229,9 +232,7 @@ class TableReader:
         try:
             chunk, batch = next(stream)
             assert isinstance(batch, TransferBatch)
-            if self._endpoints.may_refuse(
-                chunk.frame, [rows.row_count for rows in batch.summaries]
-            ):
+            if self._endpoints.may_refuse(chunk, [rows.row_count for rows in batch.summaries]):
                 return False
             self._sub_accounts.check_ids(chunk.frame, chunk.formats, group[0].name)
             self._formats.add_file(group[0].name, chunk.formats)
