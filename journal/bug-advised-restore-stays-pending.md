@@ -13,7 +13,7 @@
   restore with the latest version, and only then to move `etcd/` out of those that it includes.
 - **Rejected.** A limit from a log with a gap: `operator-state` has no revision, so nothing shows that it has the changes in the gap.
 - **Limit.** A change that only a WAL has, beside a damaged database, is not recovered, because its transaction may have failed. The restore warns of it.
-  The advice does not combine one replica's log with another's files. Operator changes are compared by their number.
+  The advice does not combine one replica's log with another's files.
 - **Cost.** `state-extension` and the status have one more field. A restore on a damaged database checks the CRC of every WAL record. With a damaged WAL,
   a purged segment or a leader's snapshot, the operator needs up to one restore per replica, two repetitions, and a move of `etcd/`.
 - **Tests.** `test_lagging_replica.py`.
@@ -29,5 +29,4 @@ A model testing restores followed the advice to its end.
   `has_later_data` judged that founder by the empty log that it had replaced. It now also compares what both restored, unless `--discard-later-data` was passed.
   The cost is that a deliberate second restore of an older state needs that option. Test: `test_restore_on_a_lagging_replica_does_not_replace_one_from_saved_files`.
 - **A bank named `head`, fixed.** Its key was taken for the head's, and a restore beside a damaged database crashed. Test: `test_bank_named_head_is_no_head_in_the_log`.
-- **`advice_discards_restored_policy`, open.** `RestoredContent` ignores amendments, so the advice can discard a `set-policy` that another replica restored.
-  The last restore announces the loss. No fix has been attempted. The expected failure is `test_advice_keeps_a_policy_that_another_replica_restored`.
+- **`advice_discards_restored_policy`,** [fixed](bug-advice-discards-restored-policy.md).

@@ -93,7 +93,12 @@ async def follow_advice(cluster):
             source = cluster.get_data_directory(names.index(advice.split()[0]))
             index = names.index(match[1])
             shutil.copy(source / "operator-state", cluster.get_data_directory(index))
+            for name in re.findall("(blobs|packs)/", advice):
+                target = cluster.get_data_directory(index) / name
+                shutil.copytree(source / name, target, dirs_exist_ok=True)
             await restore_replica(cluster.load_config(index), None, None)
+        elif match := re.search("on ([^ ]+) with --version-floor ([0-9]+)", advice):
+            await restore_replica(cluster.load_config(names.index(match[1])), int(match[2]), None)
         elif match := re.search("Stop ([^.]+) and move etcd/", advice):
             for name in match[1].split(", "):
                 shutil.rmtree(cluster.get_data_directory(names.index(name)) / "etcd")
@@ -230,7 +235,8 @@ async def test_version_ranges_start_at_version_0_and_at_each_restore(tmp_path, v
         await restore_replica(cluster.load_config(0), None, None)
         content = (await read_member_status(cluster, 0)).restored_content
     expected = ((header.parent_header_digest, header.version), (root_digest, 1))
-    assert content == RestoredContent(expected, change_count=0)
+    assert content.version_ranges == expected
+    assert not content.change_digests
 
 
 @pytest.mark.parametrize(
@@ -249,9 +255,9 @@ def test_advice_compares_versions_only_within_one_branch(version_ranges, expecte
         replaced_term=EpochTerm(0, 2),
         position=LogPosition(2, 5),
         latest_change=EpochPosition(0, 2, 9),
-        restored_content=RestoredContent((("restore", 102), ("root", 5)), 0),
+        restored_content=RestoredContent((("restore", 102), ("root", 5))),
     )
-    content = RestoredContent(version_ranges, 0)
+    content = RestoredContent(version_ranges)
     statuses = {
         "0": founder,
         "1": msgspec.structs.replace(founder, epoch=1, restored_content=content),
@@ -310,11 +316,6 @@ async def test_bank_named_head_is_no_head_in_the_log(tmp_path):
         assert (await restore_replica(cluster.load_config(0), None, None)).version == 1
 
 
-@pytest.mark.xfail(
-    reason="advice_discards_restored_policy: RestoredContent ignores the amendments of a restore",
-    raises=AssertionError,
-    strict=True,
-)
 async def test_advice_keeps_a_policy_that_another_replica_restored(tmp_path):
     async with run_cluster(tmp_path, {"a": 1}, 3) as cluster:
         await cluster.run_round(0, "a")

@@ -233,6 +233,13 @@ def _describe_next_restore_step(
         )
     if (restored := contents.pop(founder, None)) is None:
         return _describe_later_data(later_names)
+    name = max(contents, key=lambda name: contents[name].version_floor)
+    if not restored.includes_floor(contents[name]):
+        return (
+            f"the restore on {name} has a higher version floor. Stop every replica, repeat the "
+            f"restore on {founder} with --version-floor {contents[name].version_floor}, and start "
+            "all"
+        )
     for name, content in sorted(contents.items(), key=lambda item: item[1].version, reverse=True):
         if restored.includes_versions(content):
             continue
@@ -247,12 +254,17 @@ def _describe_next_restore_step(
             f"{restored.version} of {founder}, and a restore keeps only one. Stop every replica, "
             "and move etcd/ out of the data directory of the one whose versions you discard"
         )
-    name = max(contents, key=lambda name: contents[name].change_count)
-    if contents[name].change_count > restored.change_count:
+    if source_names := [name for name in contents if not restored.includes_changes(contents[name])]:
+        name = max(source_names, key=lambda name: len(contents[name].change_digests))
+        files = "the file operator-state"
+        # That file has a restored policy, but not the model of a rollback.
+        missing_amendments = contents[name].kept_amendments & restored.lost_amendments
+        if any("rollback" in each for each in missing_amendments):
+            files += " and the files in blobs/ and packs/"
         return (
-            f"{name} has operator changes that the restore lacks. Stop every replica, copy the "
-            f"file operator-state from its data directory to that of {founder}, run `fedspectra "
-            f"restore` on {founder} again, and start all"
+            f"{name} has operator changes that the restore lacks. Stop every replica, copy {files} "
+            f"from its data directory to that of {founder}, run `fedspectra restore` on {founder} "
+            "again, and start all"
         )
     names = ", ".join(contents)
     return (

@@ -53,6 +53,8 @@ def create_restored_state(
         )
     assert state.replaced_term is not None
     limit = state.discard_limit if is_complete else None
+    if limit and limit.log_index == MAX_LOG_INDEX:
+        limit = None  # The consent was for the pending restore that this one replaces.
     if discard_later_data:
         limit = EpochPosition(*state.replaced_term, MAX_LOG_INDEX)
     elif data.has_unknown_changes:
@@ -110,9 +112,11 @@ def _has_restored_more(status: MemberStatus, target: MemberStatus) -> bool:
     """
     own, other = status.restored_content, target.restored_content
     has_consent = target.discard_limit and target.discard_limit.log_index == MAX_LOG_INDEX
-    if own is None or other is None or has_consent:
+    if own is None or other is None:
         return False
-    return not other.includes_versions(own) or own.change_count > other.change_count
+    if status.epoch < target.epoch and not other.includes_floor(own):
+        return True
+    return not (has_consent or (other.includes_versions(own) and other.includes_changes(own)))
 
 
 def _may_be_other_history(status: MemberStatus, origin: HistoryIds) -> bool:

@@ -41,13 +41,20 @@ UNKNOWN_HISTORY = HistoryIds()
 
 
 class RestoredContent(NamedTuple):
-    """What a restore has read from its replica. It selects the operator's advice, and no more."""
+    """What a restore has read from its replica, and a later restore must not drop."""
 
     version_ranges: tuple[tuple[str, int], ...]
     """For each run of consecutive versions, newest first: the header digest of its first version,
     and its last version. A run starts at version 0 or at a restore."""
-    change_count: int
-    """The number of audit records, without those of restores."""
+    change_digests: frozenset[str] = frozenset()
+    """A truncated digest of each audit record, without those of restores."""
+    kept_amendments: frozenset[str] = frozenset()
+    """Describes the `set-policy` and `rollback` after the restored version that stay in effect."""
+    lost_amendments: frozenset[str] = frozenset()
+    """The same for those whose files the replica lacks."""
+    version_floor: int = 0
+    is_floor_explicit: bool = False
+    """Whether `version_floor` is the value of `--version-floor`."""
 
     @property
     def version(self) -> int:
@@ -57,6 +64,16 @@ class RestoredContent(NamedTuple):
     def includes_versions(self, other: "RestoredContent") -> bool:
         """Return whether the restored version is that of `other`, or descends from it."""
         return dict(self.version_ranges).get(other.version_ranges[0][0], -1) >= other.version
+
+    def includes_changes(self, other: "RestoredContent") -> bool:
+        """Return whether this restore has each audit record and amendment that `other` keeps."""
+        return other.change_digests <= self.change_digests and not (
+            other.kept_amendments & self.lost_amendments
+        )
+
+    def includes_floor(self, other: "RestoredContent") -> bool:
+        """Return whether `version_floor` reaches that of `other`, or explicitly overrides it."""
+        return self.is_floor_explicit or self.version_floor >= other.version_floor
 
 
 class MemberState(Message, frozen=True, kw_only=True):

@@ -19,14 +19,17 @@ _MAX_CLOCK_SKEW_MILLISECONDS = 86_400_000
 """Certificates need clocks that agree within a day."""
 
 
-def compute_version_floor(kit_directory: Path, disk: DiskStore, points: list[RestorePoint]) -> int:
+def compute_version_floor(
+    kit_directory: Path, disk: DiskStore, points: list[RestorePoint], pending_floor: int = 0
+) -> int:
     """Return a floor above every version that can have followed `points` or the kit's floors.
 
     It is at least the Unix time in milliseconds. No cluster commits a version per millisecond, so
     the versions after an earlier restore with this floor stay below it, though no disk knows them.
+    It also reaches `pending_floor`, the floor of a pending restore that this one replaces.
     """
     now = int(1000 * time.time())
-    timestamps = _read_floor_records(kit_directory)
+    timestamps = [*_read_floor_records(kit_directory), (pending_floor, now)]
     for point in points:
         header = read_header(disk, point.header_digest)
         timestamps.append((point.version, int(1000 * header.committed_at) if header else now))

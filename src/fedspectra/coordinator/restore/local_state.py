@@ -13,6 +13,7 @@ from fedspectra.coordinator.etcd.gateway import EtcdError, EtcdGateway
 from fedspectra.coordinator.etcd.standalone import run_standalone_member, serve_database_copy
 from fedspectra.coordinator.etcd.storage import MemberStorage, open_scratch_storage
 from fedspectra.coordinator.etcd.wal import commit_all_entries
+from fedspectra.coordinator.restore.candidates import parse_audit_version
 from fedspectra.coordinator.restore.record import read_restore_record
 from fedspectra.coordinator.revocations import read_operator_state
 from fedspectra.coordinator.storage.disk import DiskStore
@@ -20,7 +21,7 @@ from fedspectra.coordinator.storage.metadata import (
     read_configuration,
     read_past_heads,
 )
-from fedspectra.coordinator.storage.state_files import create_restore_point
+from fedspectra.coordinator.storage.state_files import PendingRestore, create_restore_point
 from fedspectra.protocol.errors import InputError
 from fedspectra.protocol.operator import OperatorState, RestorePoint
 from fedspectra.protocol.wire import VersionHeader, decode_message
@@ -36,6 +37,8 @@ class LocalStates(NamedTuple):
     operator_state: OperatorState | None = None
     has_whole_log: bool = False
     """Whether there is a first point, and it reflects every entry of the member's raft log."""
+    pending_restore: PendingRestore | None = None
+    """Set if the data is that of a restore which has published no version."""
 
 
 class UnreadableDataError(InputError):
@@ -85,4 +88,11 @@ async def _read_states(config: ReplicaConfig, gateway: EtcdGateway) -> LocalStat
         raise FileNotFoundError(f"blob {record.header_digest} is missing or damaged")
     version = decode_message(header, VersionHeader).version
     point = record.point or RestorePoint(version=version, header_digest=record.header_digest)
-    return LocalStates([point], msgspec.structs.replace(state, enrollments=record.enrollments))
+    changes = [each for each in state.audit_log if each.action == "set-policy"]
+    changes = [each for each in changes if parse_audit_version(each.subject) > version]
+    policy = next((each.policy for each in record.amendments if each.policy), None)
+    pending_restore = PendingRestore(
+        version_floor=record.version_floor, policy_change=(changes[-1], policy) if policy else None
+    )
+    state = msgspec.structs.replace(state, enrollments=record.enrollments)
+    return LocalStates([point], state, pending_restore=pending_restore)

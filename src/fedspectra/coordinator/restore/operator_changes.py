@@ -4,8 +4,9 @@ import heapq
 import operator
 import re
 from collections import ChainMap, Counter
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from functools import reduce
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -180,15 +181,28 @@ def add_later_readmissions(
     return replace(restored, pending_revocations=tuple(sorted(pending_ids)))
 
 
+class RestoredAmendments(NamedTuple):
+    """The effect of the `set-policy` and `rollback` commands after a restored version."""
+
+    amendments: tuple[Amendment, ...]
+    kept_changes: list[str]
+    """Describes the commands that stay in effect."""
+    lost_changes: list[str]
+    """Describes those whose files are missing, which the operator must repeat."""
+    policy_change: tuple[AuditRecord, Policy] | None
+    """The last `set-policy` and its policy, unless that is lost."""
+
+
 def find_amendments(
     disk: DiskStore,
     restored: RestorePoint,
     local_points: Sequence[RestorePoint],
     audit_log: Sequence[AuditRecord],
-) -> tuple[tuple[Amendment, ...], list[str]]:
+    known_policies: Mapping[AuditRecord, Policy],
+) -> RestoredAmendments:
     """Return the effect of each `set-policy` and `rollback` in `audit_log` after `restored`.
 
-    The list describes those whose files `disk` lacks, which the operator must repeat.
+    `known_policies` has the policies that pending restores have read, possibly on another disk.
     """
     later_records = [
         record
@@ -196,19 +210,26 @@ def find_amendments(
         if record.action in _PUBLISHING_ACTIONS
         and parse_audit_version(record.subject) > restored.version
     ]
-    amendments, lost_changes = [], []
+    amendments, kept_changes, lost_changes, policy_change = [], [], [], None
     if (source_version := _find_rollback_source(later_records, restored.version)) is not None:
+        description = f"the rollback to version {source_version}"
         if model_digest := _find_model(disk, restored, source_version):
             amendments.append(Amendment(model_digest=model_digest))
+            kept_changes.append(description)
         else:
-            lost_changes.append(f"the rollback to version {source_version}")
+            lost_changes.append(description)
     if changes := [each for each in later_records if each.action == "set-policy"]:
-        policy = _find_policy(disk, local_points, parse_audit_version(changes[-1].subject))
-        if policy is None:
-            lost_changes.append(f"the policy of {changes[-1].subject}")
-        elif policy != _find_policy(disk, [restored], restored.version):
-            amendments.append(Amendment(policy=policy))
-    return tuple(amendments), lost_changes
+        change = changes[-1]
+        description = f"the policy of {change.subject}"
+        version = parse_audit_version(change.subject)
+        if policy := known_policies.get(change) or _find_policy(disk, local_points, version):
+            policy_change = (change, policy)
+            kept_changes.append(description)
+            if policy != _find_policy(disk, [restored], restored.version):
+                amendments.append(Amendment(policy=policy))
+        else:
+            lost_changes.append(description)
+    return RestoredAmendments(tuple(amendments), kept_changes, lost_changes, policy_change)
 
 
 def _find_policy(

@@ -6,6 +6,7 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import NamedTuple
 
+import msgspec
 from msgspec.structs import replace
 
 from fedspectra.coordinator.audit import create_audit_entry
@@ -48,12 +49,15 @@ from fedspectra.coordinator.revocations import NOTIFICATION_PREFIX
 from fedspectra.coordinator.storage.disk import DiskStore
 from fedspectra.coordinator.storage.request_size import split_by_size
 from fedspectra.coordinator.storage.state_files import (
+    PendingRestore,
+    read_pending_restore,
     read_restore_points,
     read_saved_operator_state,
     save_operator_state,
     save_restore_point,
 )
 from fedspectra.pki.authority import read_authority_digest
+from fedspectra.protocol.base import compute_digest
 from fedspectra.protocol.configuration import CONFIGURATION_FILE, SignedConfiguration
 from fedspectra.protocol.errors import ConfigurationError, InputError
 from fedspectra.protocol.manifest import WEIGHTING_RULES, Manifest
@@ -70,6 +74,7 @@ from fedspectra.protocol.wire import decode_message
 logger = logging.getLogger(__name__)
 
 MAX_SKIPPED_VERSION_COUNT = 10**15
+_CHANGE_DIGEST_LENGTH = 12
 
 
 class RestoreResult(NamedTuple):
@@ -133,9 +138,16 @@ async def restore_replica(
         else:
             raise InputError(f"{config.data_directory} names no committed version. Pass --backup.")
         point = select_complete_point(candidates, backup_directory, disk, discard_later_data)
+        pending_restores = [
+            each
+            for each in (local.pending_restore, read_pending_restore(config.data_directory))
+            if each
+        ]
+        is_floor_explicit = version_floor is not None
         if version_floor is None:
+            pending_floor = max((each.version_floor for each in pending_restores), default=0)
             version_floor = compute_version_floor(
-                config.kit_directory, disk, [point, *local_points]
+                config.kit_directory, disk, [point, *local_points], pending_floor
             )
         elif version_floor > (limit := point.version + MAX_SKIPPED_VERSION_COUNT):
             raise ConfigurationError(f"--version-floor is {version_floor}; use at most {limit}.")
@@ -145,8 +157,9 @@ async def restore_replica(
             states.append(backup.extract_part(OperatorState))
         operator_state = merge_operator_states(config, states)
         point = _add_pending_revocations(disk, point, local, backup, operator_state.audit_log)
-        amendments, lost_changes = find_amendments(
-            disk, point, local_points, operator_state.audit_log
+        known_policies = dict(each.policy_change for each in pending_restores if each.policy_change)
+        amendments, kept_changes, lost_changes, policy_change = find_amendments(
+            disk, point, local_points, operator_state.audit_log, known_policies
         )
         record = RestoreRecord(
             point.header_digest, version_floor, operator_state.enrollments, point, amendments
@@ -166,17 +179,34 @@ async def restore_replica(
             is_complete=is_complete,
             discard_later_data=discard_later_data,
         )
-        changes = {r for each in states for r in each.audit_log if r.action != "restore"}
-        version_ranges = list_version_ranges(disk, point, operator_state.audit_log)
-        state = replace(state, restored_content=RestoredContent(version_ranges, len(changes)))
+        content = RestoredContent(
+            version_ranges=list_version_ranges(disk, point, operator_state.audit_log),
+            change_digests=_compute_change_digests(states),
+            kept_amendments=frozenset(kept_changes),
+            lost_amendments=frozenset(lost_changes),
+            version_floor=version_floor,
+            is_floor_explicit=is_floor_explicit,
+        )
+        state = replace(state, restored_content=content)
         config.configuration.write_file()
         # With these, the restore can be repeated after its etcd data has been moved away.
-        save_operator_state(config.data_directory, operator_state)
+        pending_restore = PendingRestore(version_floor=version_floor, policy_change=policy_change)
+        save_operator_state(config.data_directory, operator_state, pending_restore)
         save_restore_point(disk, point)
         transactions = _list_transactions(operator_state, audit_record, record)
         await _replace_member(config, storage, state, transactions)
         _log_conditions(disk, point, local, discard_later_data)
     return RestoreResult(point.version, version_floor, audit_record.detail)
+
+
+def _compute_change_digests(states: Sequence[OperatorState]) -> frozenset[str]:
+    """Return `RestoredContent.change_digests` for the audit logs of `states`."""
+    return frozenset(
+        compute_digest(msgspec.json.encode(record))[:_CHANGE_DIGEST_LENGTH]
+        for state in states
+        for record in state.audit_log
+        if record.action != "restore"
+    )
 
 
 def _log_conditions(

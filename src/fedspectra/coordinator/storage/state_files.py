@@ -21,7 +21,8 @@ from fedspectra.coordinator.storage.disk import DiskStore, read_file
 from fedspectra.coordinator.storage.totals import read_totals_file
 from fedspectra.detection.reconciliation.records import NAME_PATTERN, compute_file_name
 from fedspectra.protocol.base import Message, compute_digest
-from fedspectra.protocol.operator import OperatorState, RestorePoint
+from fedspectra.protocol.operator import AuditRecord, OperatorState, RestorePoint
+from fedspectra.protocol.policy import Policy
 from fedspectra.protocol.wire import decode_message
 from fedspectra.system.files import sync_directory, write_atomically
 
@@ -36,9 +37,19 @@ class _HeadFile(Message, frozen=True, kw_only=True):
     point: RestorePoint
 
 
+class PendingRestore(Message, frozen=True, kw_only=True):
+    """The values of a restore that a repetition cannot derive from the other files."""
+
+    version_floor: int
+    policy_change: tuple[AuditRecord, Policy] | None = None
+    """The last `set-policy` after the restored version, and its policy."""
+
+
 class _OperatorStateFile(Message, frozen=True, kw_only=True):
     format_version: Literal[1] = 1
     state: OperatorState
+    pending_restore: PendingRestore | msgspec.UnsetType = msgspec.UNSET
+    """Set by a restore, until the replica serves and saves its state again."""
 
 
 def create_restore_point(head: Head) -> RestorePoint:
@@ -114,19 +125,33 @@ def _list_catch_up_markers(disk: DiskStore) -> list[int]:
     return [int(match[1]) for match in matches if match]
 
 
-def save_operator_state(data_directory: Path, state: OperatorState) -> None:
+def save_operator_state(
+    data_directory: Path, state: OperatorState, pending_restore: PendingRestore | None = None
+) -> None:
     """Replace the state that `read_saved_operator_state` returns, durably."""
-    content = msgspec.json.encode(_OperatorStateFile(state=state))
+    file = _OperatorStateFile(state=state, pending_restore=pending_restore or msgspec.UNSET)
+    content = msgspec.json.encode(file)
     checksum = compute_digest(content).encode()
     write_atomically(data_directory / _OPERATOR_STATE_FILE, checksum + b"\n" + content)
 
 
 def read_saved_operator_state(data_directory: Path) -> OperatorState | None:
     """Return the saved state, or None if it is missing or damaged."""
+    file = _read_operator_state_file(data_directory)
+    return file.state if file else None
+
+
+def read_pending_restore(data_directory: Path) -> PendingRestore | None:
+    """Return the `pending_restore` of the latest `save_operator_state`, if its file is intact."""
+    file = _read_operator_state_file(data_directory)
+    return (file.pending_restore or None) if file else None
+
+
+def _read_operator_state_file(data_directory: Path) -> _OperatorStateFile | None:
     if (stored := read_file(path := data_directory / _OPERATOR_STATE_FILE)) is None:
         return None
     checksum, _, content = stored.partition(b"\n")
     if checksum != compute_digest(content).encode():
         logger.warning("%s does not match its checksum", path)
         return None
-    return decode_message(content, _OperatorStateFile).state
+    return decode_message(content, _OperatorStateFile)
