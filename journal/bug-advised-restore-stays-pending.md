@@ -12,14 +12,12 @@
   the status carries them as a field that releases 0.1 and 0.2 ignore. The advice is first to restore on each replica with later data, then to repeat the
   restore with the latest version, and only then to move `etcd/` out of those that it includes.
 - **Rejected.** A limit from a log with a gap: `operator-state` has no revision, so nothing shows that it has the changes in the gap.
-- **Limit.** A change that only a WAL has, beside a damaged database, is not recovered, because its transaction may have failed. The restore warns of it.
-  The advice does not combine one replica's log with another's files.
+- **Limit.** The advice does not combine one replica's log with another's files.
 - **Cost.** `state-extension` and the status have one more field. A restore on a damaged database checks the CRC of every WAL record. With a damaged WAL,
   a purged segment or a leader's snapshot, the operator needs up to one restore per replica, two repetitions, and a move of `etcd/`.
 - **Tests.** `test_lagging_replica.py`.
 
-**Open,** `logged_change_is_not_restored`: beside a damaged database, a version that only the raft log holds is named, but not restored. No fix has been
-attempted. The expected failure is `test_version_that_only_the_log_holds_is_restored`.
+For a change that only the raft log holds, see [its replay](bug-logged-change-is-not-restored.md).
 
 ## Finds in the advice
 

@@ -66,6 +66,14 @@ def flip_bit_in_first_head(cluster, index):
         file.write(b"#")
 
 
+def retire_versions(cluster, *versions):
+    """Leave the first replica without its saved heads of `versions`."""
+    disk = DiskStore(cluster.get_data_directory(0))
+    for point in read_restore_points(disk):
+        if point.version in versions:
+            retire_restore_point(disk, point)
+
+
 async def revoke_bank(cluster, client_id):
     """Revoke `client_id`, and wait until each running replica has saved that."""
     async with open_operator(cluster) as operator:
@@ -136,16 +144,15 @@ async def test_damaged_database_has_a_discard_limit_only_if_its_log_proves_no_lo
         await revoke_bank(cluster, "b")
         await cluster.run_round(0, "a")
         await wait_for_records(cluster, 1)
-        await cluster.run_round(1, "a")
+        digest = (await cluster.run_round(1, "a")).model_digest
         await wait_for_records(cluster, 2)
         await stop_cluster(cluster)
         damage_database(cluster, 0)
         if missing == "head":
-            disk = DiskStore(cluster.get_data_directory(0))
-            for point in read_restore_points(disk):
-                if point.version == 2:
-                    retire_restore_point(disk, point)
+            retire_versions(cluster, 2)
+            (cluster.get_data_directory(0) / "blobs" / digest).unlink()
         elif missing == "operator change":
+            retire_versions(cluster, 0)  # The replay of the log then starts after the change.
             state_path.write_bytes(earlier_state)
         elif missing == "log entry":
             flip_bit_in_first_head(cluster, 0)
@@ -268,11 +275,6 @@ def test_advice_compares_versions_only_within_one_branch(version_ranges, expecte
     assert reason.endswith("But first start 2, which may have later data")
 
 
-@pytest.mark.xfail(
-    reason="logged_change_is_not_restored: only etcd's database shows that a transaction succeeded",
-    raises=AssertionError,
-    strict=True,
-)
 async def test_version_that_only_the_log_holds_is_restored(tmp_path):
     async with run_cluster(tmp_path, {"a": 1}) as cluster:
         for version in range(2):

@@ -149,6 +149,11 @@ def encode_message(fields: Mapping[int, int | bytes]) -> bytes:
     )
 
 
+def decode_integer_fields(message: bytes) -> dict[int, int]:
+    """Return the varint fields of the protobuf `message`, by field number."""
+    return _decode_message(memoryview(message))[0]
+
+
 def _encode_frame(record: bytes) -> bytes:
     padding = -len(record) % 8
     header = len(record) | ((0x80 | padding) << 56 if padding else 0)

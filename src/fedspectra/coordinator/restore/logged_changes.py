@@ -1,6 +1,7 @@
 """The versions and operator changes in a raft log, read without etcd's database."""
 
 import logging
+import re
 from collections.abc import Iterator
 from pathlib import Path
 from typing import NamedTuple
@@ -9,7 +10,7 @@ import msgspec
 
 from fedspectra.coordinator.etcd.operations import CHECKSUM_BYTES
 from fedspectra.coordinator.etcd.wal import LogSummary
-from fedspectra.coordinator.etcd.wal_segment import ENTRY_RECORD, Segment
+from fedspectra.coordinator.etcd.wal_segment import ENTRY_RECORD, Segment, decode_integer_fields
 from fedspectra.protocol.base import Digest
 from fedspectra.protocol.operator import AuditRecord, OperatorState, RestorePoint
 from fedspectra.protocol.wire import decode_message
@@ -19,10 +20,12 @@ logger = logging.getLogger(__name__)
 _AUDIT_PREFIX = b"/fedspectra/audit/"
 _HEAD_MARKER = b'"header_digest"'
 _HEAD_KEY = b"/fedspectra/state/head"
+_GUARD_PATTERN = re.compile(rb"/fedspectra/(audit/|state/(head|enrollment|incarnation))")
 _REQUEST_PUT, _REQUEST_TRANSACTION = 4, 6
-_TRANSACTION_BRANCHES = (2, 3)
+_TRANSACTION_COMPARE, _TRANSACTION_BRANCHES = 1, (2, 3)
+_COMPARE_KEY, _COMPARE_MOD_REVISION = 3, 6
 _OPERATION_PUT, _OPERATION_TRANSACTION = 2, 4
-"""Field numbers of etcd's `InternalRaftRequest`, `TxnRequest` and `RequestOp`."""
+"""Field numbers of etcd's `InternalRaftRequest`, `TxnRequest`, `Compare` and `RequestOp`."""
 
 
 class LoggedChanges(NamedTuple):
@@ -34,6 +37,43 @@ class LoggedChanges(NamedTuple):
     """The operation id and the records of each write to the audit log."""
     is_whole_log: bool
     """Whether every entry from the cluster's first to the log's last was readable."""
+
+
+class LoggedTransaction(NamedTuple):
+    """A transaction in a raft log, whose result is unknown."""
+
+    log_index: int
+    operands: dict[str, int]
+    """The `mod_revision` with which each key or prefix is compared. 0 for any other comparison."""
+    writes: dict[str, bytes]
+    """The keys and values of the puts in both branches."""
+
+
+def read_logged_transactions(wal_directory: Path, log: LogSummary) -> list[LoggedTransaction]:
+    """Return the transactions on a guard key or an audit entry, from the last gap in `log` on.
+
+    Entries that a later leader has overwritten are omitted.
+    """
+    transactions: list[LoggedTransaction] = []
+    last_index, has_gap = 0, False
+    for path in sorted(wal_directory.glob("*.wal")):
+        segment, last_frame_index = Segment(path), 0
+        for frame_index, record in segment.iter_records(range(segment.frame_count)):
+            has_gap |= frame_index != last_frame_index + 1
+            last_frame_index = frame_index
+            if record.record_type != ENTRY_RECORD:
+                continue
+            log_index = record.fields.get(3, 0)
+            if has_gap or log_index > last_index + 1:
+                transactions.clear()
+            while transactions and transactions[-1].log_index >= log_index:
+                transactions.pop()
+            last_index, has_gap = log_index, False
+            if _GUARD_PATTERN.search(record.payload):
+                content = dict(_iterate_fields(bytes(record.payload))).get(_REQUEST_TRANSACTION)
+                transactions.append(_decode_transaction(log_index, content or b""))
+        has_gap |= segment.has_trailing_data or last_frame_index != segment.frame_count - 1
+    return transactions if last_index == log.position.log_index else []
 
 
 def includes_logged_changes(
@@ -93,6 +133,16 @@ def read_logged_changes(wal_directory: Path, log: LogSummary) -> LoggedChanges:
         is_whole_log &= record_count == segment.frame_count - 1 and not segment.has_trailing_data
     is_whole_log &= last_index == log.position.log_index
     return LoggedChanges(head_versions, operations, is_whole_log)
+
+
+def _decode_transaction(log_index: int, transaction: bytes) -> LoggedTransaction:
+    operands = {}
+    for number, content in _iterate_fields(transaction):
+        if number == _TRANSACTION_COMPARE:
+            key = dict(_iterate_fields(content))[_COMPARE_KEY].decode()
+            operands[key] = decode_integer_fields(content).get(_COMPARE_MOD_REVISION, 0)
+    writes = {key.decode(): value for key, value in _iterate_transaction_puts(transaction)}
+    return LoggedTransaction(log_index, operands, writes)
 
 
 def _iterate_request_puts(request: bytes) -> Iterator[tuple[bytes, bytes]]:

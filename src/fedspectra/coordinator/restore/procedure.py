@@ -36,7 +36,11 @@ from fedspectra.coordinator.restore.local_state import (
     UnreadableDataError,
     read_local_states,
 )
-from fedspectra.coordinator.restore.logged_changes import includes_logged_changes
+from fedspectra.coordinator.restore.log_replay import replay_transactions
+from fedspectra.coordinator.restore.logged_changes import (
+    includes_logged_changes,
+    read_logged_transactions,
+)
 from fedspectra.coordinator.restore.operator_changes import (
     add_later_readmissions,
     find_amendments,
@@ -126,6 +130,8 @@ async def restore_replica(
             )
         local_points = list_restore_points(disk, local.points)
         states = [each for each in (local.operator_state, saved_state) if each]
+        if local_points and states and not local.has_whole_log:
+            local_points, states = _add_logged_changes(storage, local_points, states)
         _check_version_floor(version_floor, local_points)
         local_audit_log = states[0].audit_log if states else ()
         if backup and backup_directory:
@@ -197,6 +203,19 @@ async def restore_replica(
         await _replace_member(config, storage, state, transactions)
         _log_conditions(disk, point, local, discard_later_data)
     return RestoreResult(point.version, version_floor, audit_record.detail)
+
+
+def _add_logged_changes(
+    storage: MemberStorage, points: list[RestorePoint], states: list[OperatorState]
+) -> tuple[list[RestorePoint], list[OperatorState]]:
+    """Return `points` and `states` with the changes that the raft log in `storage` proves."""
+    data = storage.read_data()
+    if data.log is None or data.is_damaged or data.state.is_joining:
+        return points, states
+    transactions = read_logged_transactions(storage.wal_directory, data.log)
+    latest = max(states, key=lambda state: len(state.audit_log))
+    points, replayed = replay_transactions(transactions, points, latest)
+    return points, [replayed if state is latest else state for state in states]
 
 
 def _compute_change_digests(states: Sequence[OperatorState]) -> frozenset[str]:
