@@ -21,6 +21,7 @@ from fedspectra.signature.stream.arrivals import Arrivals
 from fedspectra.signature.stream.refills import DropPeriod, EarlyRefill
 from fedspectra.signature.stream.reloads import Reload
 from fedspectra.signature.stream.report import StreamReport
+from fedspectra.signature.stream.retained_corrections import RetainedCorrection
 from fedspectra.signature.stream.slots import Clock
 from fedspectra.signature.stream.state import MonitorState
 from fedspectra.signature.stream.summaries import Summaries
@@ -43,6 +44,7 @@ class StreamLog(msgspec.Struct, frozen=True, kw_only=True):
     """Earlier rows may have changed since the feed's corrections were measured."""
     drop_periods: tuple[DropPeriod, ...] = ()
     early_refill: EarlyRefill | None = None
+    retained_corrections: tuple[RetainedCorrection, ...] = ()
     reload: Reload | None = None
     report: StreamReport = StreamReport()
     state: MonitorState | None = None

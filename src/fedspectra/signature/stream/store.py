@@ -40,6 +40,7 @@ from fedspectra.signature.stream.refills import (
 )
 from fedspectra.signature.stream.reloads import Reload, find_reload, resume_reload, update_reload
 from fedspectra.signature.stream.report import StreamReport
+from fedspectra.signature.stream.retained_corrections import update_retained_corrections
 from fedspectra.signature.stream.sample import draw_sample
 from fedspectra.signature.stream.schedule import describe_initial_feed
 from fedspectra.signature.stream.slots import DAY_SECONDS, LATE_SECONDS
@@ -355,15 +356,20 @@ def _update_corrections(
     correctable = list_correctable_incidents(incidents, window_start)
     drops = list_refillable_drops(incidents, window_start)
     if not (correctable or drops):
-        corrections = ()
+        log, corrections = replace(log, retained_corrections=()), ()
     elif has_changed and not is_open:
         measured = measure_corrections(snapshot, incidents, window_start) if correctable else ()
-        # A period that has begun to expire has lost rows again, so its correction is kept.
-        expiring = {each[:2] for each in log.drop_periods if each.started_at < window_start}
-        kept = [each for each in corrections if (each.started_at, each.ended_at) in expiring]
-        refills = [*measure_refills(snapshot, drops, log.drop_periods), *kept]
-        by_period = {(each.started_at, each.ended_at): each for each in (*refills, *measured)}
-        corrections = tuple(by_period.values())[-MAX_CORRECTION_COUNT:]
+        assert log.state is not None
+        retained = update_retained_corrections(
+            log.retained_corrections,
+            [*measure_refills(snapshot, drops, log.drop_periods), *measured],
+            [*drops, *correctable],
+            snapshot,
+            log.state.plan,
+            window_start,
+        )[-MAX_CORRECTION_COUNT:]
+        log = replace(log, retained_corrections=retained)
+        corrections = tuple(each.correction for each in retained)
     return replace(log, has_changed_rows=has_changed and is_open), corrections
 
 
