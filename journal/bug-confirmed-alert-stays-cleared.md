@@ -16,3 +16,6 @@
 - **Cost, and open.** 30 of 150 histories with shifting shards are wrong: lists of fraud labels whose shards have words as names. About 137 were wrong
   before 30936b3. Losing a confirmed fraud in a usual workflow is the worse error. The expected failure is
   `test_review_survives_a_shift_between_fraud_lists_with_unrelated_names`. `labelled_at` decides both cases.
+- **If over half of the alerts move at once,** the first fix did not apply. It now does if the target only grew at its end
+  (`test_file_series.py::test_last_appended_decision_wins_if_most_alerts_move_at_once`). The second case then
+  [has the files of archived alerts](bug-identical-label-histories.md), and stays open.

@@ -13,5 +13,8 @@
   emptied the last shard reverted a review (`test_review_survives_an_erasure_that_empties_the_last_renamed_shard`).
 - **Test.** `tests/graph/test_rewritten_shards.py::test_export_that_merges_a_small_delta_file_overrides_an_earlier_correction`.
   Of 150 seeded histories with a delta, 37 were wrong at 86cbbfc, 114 at 95c705e, and the same 37 now. Of 150 erasures: 26, 0 and 0.
-- **Open,** an expected failure in `test_export_that_merges_a_sampled_delta_file_overrides_an_earlier_correction`. In those 37 the delta adds an id.
-  If the sample finds it, it can count as a shard, and the export as a compaction. No fix was attempted. `labelled_at` decides it.
+- **Second fix.** In those 37 the delta adds an id, and counted as a shard. A later file whose name is not in the export's series is now a delta. The export
+  that merges it is new if the whole list of overrides is reissued after it. Tests: `test_export_that_merges_a_sampled_delta_file_overrides_an_earlier_correction`
+  and `test_export_that_merges_the_delta_of_a_slow_export_and_drops_an_id_is_new`.
+- **Its cost.** A compaction of an export and its delta is new if the only review is renamed after it in the same ingest, as it already was for a delta without new ids.
+- **Open.** Without reissued overrides, or from one file to an unrelated name, the export [has the files of a compaction](bug-identical-label-histories.md).

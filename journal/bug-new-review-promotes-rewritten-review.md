@@ -1,4 +1,4 @@
-# A new review made a rewritten review override a later one (open in part)
+# A new review made a rewritten review override a later one
 
 `bank15/new_review_promotes_rewritten_review`, found by a model testing the rules for rewritten files. Release 0.2 was wrong too.
 
@@ -11,5 +11,6 @@
 - **Failed attempt.** Leaving those predecessors out of the replaced files broke 6 of 60 seeded histories of nightly exports with overrides:
   a shard that has no id of the overrides has the name of every file in its directory.
 - **Test.** `tests/graph/test_rewritten_shards.py::test_rewritten_review_stays_before_a_later_one_if_a_new_review_arrives`.
-- **Open,** an expected failure in `test_rewritten_review_stays_before_a_later_one_if_the_export_includes_a_new_review`. If the export already has
-  a value of the new review, the files equal [reissued overrides](bug-override-shards-lose-to-overwritten-export.md), and the first review wins.
+- **Second fix.** If the export already had a value of the new review, that value counted as evidence of reissued overrides. 91001dc was right. A row that
+  both the export and a file without copied reviews gain is now ignored, at the cost of seven more joins.
+  Test: `test_rewritten_review_stays_before_a_later_one_if_the_export_includes_a_new_review`.

@@ -8,7 +8,9 @@
   include the previous export for an hour. The list was then a copy.
 - **Fix.** A file that equals one replaced file except for its last row is not truncated.
 - **Cost.** One more comparison with each replaced file of that size.
-- **Open,** expected failures. In a later ingest than the export, an unchanged list has the files of a copy under a new name, and one that grows by over a third has those of a
-  compaction with an unread part. Both keep their earlier position, or the second is refused. `labelled_at` decides them.
-- **Test.** `tests/graph/test_delivery_histories.py::test_reissued_overrides_with_one_more_row_win_over_the_export`, and for the open
-  cases `test_unchanged_or_doubled_overrides_win_over_the_export`.
+- **Second fix.** In a later ingest than the export, an unchanged list counted as a copy, and one that grew by over a third as a compaction. Both are now
+  new if they replace their whole series of names and have the date or number of the export that superseded their predecessor (`file_series.py`).
+- **Its cost.** A superseded review, the only one, that is copied to a name with the new export's date applies again.
+- **Open.** Without that date or number, the list [has the files of a renamed review](bug-identical-label-histories.md).
+- **Test.** `tests/graph/test_delivery_histories.py::test_reissued_overrides_with_one_more_row_win_over_the_export` and
+  `test_unchanged_or_doubled_overrides_win_over_the_export`; `test_file_series.py::test_overrides_with_the_date_of_a_new_export_win_in_a_later_ingest`.

@@ -10,5 +10,7 @@
   An alert that is confirmed by a move from `fraud.csv` to `fraud-1.csv` stays cleared, because the files equal those of the shifted row.
 - **Test.** `tests/graph/test_rewritten_shards.py::test_cleared_alert_is_fraud_after_it_moves_to_a_file_with_the_same_prefix` and
   `test_review_survives_a_shift_between_fraud_lists_with_shard_names`.
-- **Open,** expected failures in both tests. `alerts_l1` and `alerts_l2` count as shards, which 91001dc read correctly. `xaz` and `xba`, `a_part` and `b_part`, and
+- **Second fix.** A shifted row enters the next shard at its start. So an alert that is appended to a file with a later name of the same length, as from
+  `alerts_l1` to `alerts_l2`, is new. Test: `test_file_series.py::test_appended_alert_is_new_unless_a_shard_boundary_can_have_moved`.
+- **Open,** expected failures in both tests. If the row is not appended, `alerts_l1` and `alerts_l2` count as shards, which 91001dc read correctly. `xaz` and `xba`, `a_part` and `b_part`, and
   `bucket=a` and `bucket=b` do not, as at 91001dc. Only the names distinguish the two histories, so a wider pattern loses confirmed fraud. `labelled_at` decides it.

@@ -245,11 +245,6 @@ def test_reviews_survive_a_repartition_of_their_alerts_with_an_unread_row(bank):
     assert find_failure(job, deliver_alerts(job))[0] == "right"
 
 
-@pytest.mark.xfail(
-    reason="bank13/reissued_overrides_lose_to_export: the list equals a copy or a compaction",
-    raises=AssertionError,
-    strict=True,
-)
 @pytest.mark.parametrize("override_count", [5, 10])
 def test_unchanged_or_doubled_overrides_win_over_the_export(bank, override_count):
     job = Job(bank, "labels", 0)

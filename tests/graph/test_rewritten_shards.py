@@ -219,11 +219,6 @@ def test_cleared_alert_is_fraud_after_it_moves_to_the_confirmed_file(bank):
     job.check_values()
 
 
-@pytest.mark.xfail(
-    reason="export_with_merged_delta_counts_as_copy: the files equal a compaction",
-    raises=AssertionError,
-    strict=True,
-)
 def test_export_that_merges_a_sampled_delta_file_overrides_an_earlier_correction(bank):
     job, review = Job(bank, "labels", 0), dict.fromkeys(range(10, 30), 0)
     values = {key: int(key < 40) for key in range(119)}
@@ -237,11 +232,6 @@ def test_export_that_merges_a_sampled_delta_file_overrides_an_earlier_correction
     job.check_values()
 
 
-@pytest.mark.xfail(
-    reason="new_review_promotes_rewritten_review: the files equal reissued shards of overrides",
-    raises=AssertionError,
-    strict=True,
-)
 def test_rewritten_review_stays_before_a_later_one_if_the_export_includes_a_new_review(bank):
     job = Job(bank, "labels", 0)
     values, review = {key: int(key < 40) for key in range(120)}, dict.fromkeys(range(12), 0)
@@ -362,11 +352,6 @@ def test_review_survives_a_shift_between_fraud_lists_with_shard_names(bank, name
     job.check_values()
 
 
-@pytest.mark.xfail(
-    reason="export_with_merged_delta_counts_as_copy: the delta equals a slow export's last shard",
-    raises=AssertionError,
-    strict=True,
-)
 def test_export_that_merges_the_delta_of_a_slow_export_and_drops_an_id_is_new(bank):
     job, review = Job(bank, "labels", 0), dict.fromkeys(range(10, 4000, 100), 0)
     job.clock = itertools.count(int(time.time()) - 3000, 40)

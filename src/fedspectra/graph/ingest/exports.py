@@ -18,6 +18,7 @@ import polars as pl
 from numpy.typing import NDArray
 
 from fedspectra.arrays import UInt64Array
+from fedspectra.graph.ingest.file_series import classify_series
 from fedspectra.graph.ingest.order_checks import reject_undecided_rows
 from fedspectra.graph.ingest.replacements import (
     COMPLETE_SHARE,
@@ -116,7 +117,12 @@ def find_exports(
     rewritten = {*find_rewritten_files([paths[file] for file in changed])}
     files: defaultdict[_Kind, list[int]] = defaultdict(list)
     candidates = [file for file in changed if file not in appended and paths[file] not in rewritten]
-    for file, kind in comparison.classify_files(candidates).items():
+    if kinds := comparison.classify_files(candidates):
+        names = {file: EXTENSION.sub("", path) for file, path in paths.items()}
+        exports = [file for file, kind in kinds.items() if kind == "export"]
+        by_series = classify_series(rows, earlier, changed, exports, names)
+        kinds |= {file: by_series[file] for file in kinds.keys() & by_series}
+    for file, kind in kinds.items():
         files[kind].append(file)
     exports = files["export"] + files["undecided"]
     if has_export := bool(files["export"]) or comparison.has_common_ids(files["undecided"]):

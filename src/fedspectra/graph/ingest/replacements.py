@@ -65,6 +65,11 @@ def classify_replacement(
     return kinds
 
 
+def is_single_delivery(sources: pl.DataFrame, earlier: pl.DataFrame) -> bool:
+    """Return whether the files of `sources` are consecutive in `earlier`, within a minute."""
+    return _measure_delivery_seconds(sources, earlier) < _MIN_PART_INTERVAL_SECONDS
+
+
 def _select_shard_rows(
     deleted: pl.DataFrame,
     added: pl.DataFrame,
@@ -116,12 +121,14 @@ def _classify_shards(
     earlier: pl.DataFrame,
 ) -> _Kind | None:
     """Return what the files of `added` are together, given the `sources` among `replaced`."""
+    adopted = _select_adopted_rows(added, sources, rewritten, replaced)
+    rewritten = rewritten.join(adopted, "row_hash", "anti")
     new_rows = added.join(replaced, "row_hash", "anti")
     # A compaction that includes a correction which no ingest has read also has the earlier row.
     lost_rows = sources.join(added, "row_hash", "anti")
     kept = earlier.join(rows, ["path_hash", "row_hash"], "semi")
     if not _has_reissued_overrides(added, sources, rewritten, replaced, kept):
-        lost_rows = lost_rows.join(rewritten, "row_hash", "anti")
+        lost_rows = lost_rows.join(rewritten, "row_hash", "anti").join(adopted, "id_hash", "anti")
     duration = _measure_delivery_seconds(sources, earlier)
     if not new_rows.join(lost_rows, "id_hash", "semi").is_empty():
         return "export" if duration <= _MAX_EXPORT_SECONDS else None
@@ -138,6 +145,18 @@ def _classify_shards(
     if is_sharded and has_most_rows and not _has_only_alerts(added, rows):
         return "export"
     return "export" if len(added) >= MAJORITY_SHARE * len(rows) else None
+
+
+def _select_adopted_rows(
+    added: pl.DataFrame, sources: pl.DataFrame, rewritten: pl.DataFrame, replaced: pl.DataFrame
+) -> pl.DataFrame:
+    """Return the rows of new reviews in `added` that the export `rewritten` has gained too.
+
+    A new review has no row of the `replaced` files other than `sources`.
+    """
+    copies = added.join(replaced.join(sources, "path_hash", "anti"), "row_hash", "semi")
+    new_rows = added.join(copies, "path_hash", "anti").join(replaced, "row_hash", "anti")
+    return new_rows.join(rewritten, "row_hash", "semi") if len(copies) else added.clear()
 
 
 def _has_reissued_overrides(

@@ -85,7 +85,9 @@ def match_rows(rows: pl.DataFrame, earlier: pl.DataFrame, files: pl.DataFrame) -
     own = _match_own_rows(present, saved.drop("vanished_at"))
     changed = present.join(own, "row", "anti")["path_hash"].unique().to_list()
     paths = dict(files.select("path_hash", "path").rows())
-    exports = find_exports(rows, earlier, changed, _find_appended_files(present, saved, own), paths)
+    appended = _find_appended_files(present, saved, own)
+    exports = find_exports(rows, earlier, changed, appended, paths)
+    is_appended = pl.col("path_hash").is_in(pl.Series([*appended], dtype=pl.UInt64).implode())
     is_export = pl.col("path_hash").is_in(pl.Series(exports, dtype=pl.UInt64).implode())
     present, own = present.filter(~is_export), own.filter(~is_export)
     # A row that left a file in an earlier ingest has moved only if that file has no rows.
@@ -93,7 +95,7 @@ def match_rows(rows: pl.DataFrame, earlier: pl.DataFrame, files: pl.DataFrame) -
     moved = _match_moved_rows(
         present.join(own, "row", "anti", maintain_order="left"),
         saved.join(own, "position", "anti", maintain_order="left"),
-        files,
+        files.with_columns(is_appended=is_appended),
         rows,
         earlier,
     )
@@ -227,7 +229,7 @@ def _match_moved_rows(
     `all_rows` and `all_earlier` include the rows that have stayed in their files.
     """
     earlier = earlier.reverse().rename({"path_hash": "source"})
-    moved = _join_repeats(rows, earlier, ["row_hash"])
+    moved = _join_repeats(_sort_copies_first(rows, earlier, all_rows), earlier, ["row_hash"])
     pairs = moved.group_by("path_hash", "source").agg(
         count=pl.len(), has_vanished=pl.col("vanished_at").max() > 0
     )
@@ -255,11 +257,36 @@ def _match_moved_rows(
     shifted = _select_shard_pairs(pairs.filter(~is_moved), all_rows, all_earlier)
     shifted = moved.join(shifted, ["path_hash", "source"], "semi")
     moved = moved.join(pairs.filter(is_moved), ["path_hash", "source"], "semi")
+    # A copied row can have matched an equal row that another file has lost, instead of its source.
+    matched = pl.concat([moved, shifted])
+    sources = earlier.join(pairs.filter(is_moved), "source", "semi", maintain_order="left")
+    rematched = _join_repeats(
+        rows.join(matched, "row", "anti", maintain_order="left"),
+        sources.join(matched, "position", "anti", maintain_order="left"),
+        ["row_hash"],
+    )
+    copies = pairs.filter(is_source_moved, is_target_moved)
+    moved = pl.concat([moved, rematched.join(copies, ["path_hash", "source"], "semi")])
+    has_source = pl.col("source").is_in(all_rows["path_hash"].unique().implode())
+    appended = moved.join(pairs.filter("is_appended", has_source), ["path_hash", "source"], "semi")
+    moved, shifted = pl.concat([moved, shifted]), pl.concat([appended, shifted])
     # A row that follows a new row of its id in one file is a later decision, not a shifted row.
-    new_rows = rows.join(shifted, _ID_IN_FILE, "semi")
-    new_rows = new_rows.join(pl.concat([moved, shifted]), "row", "anti")
+    new_rows = rows.join(shifted, _ID_IN_FILE, "semi").join(moved, "row", "anti")
     decisions = shifted.join(new_rows, _ID_IN_FILE).filter(pl.col("row_right") < pl.col("row"))
-    return pl.concat([moved, shifted.join(decisions, "row", "anti")]).with_columns(is_moved=True)
+    return moved.join(decisions, "row", "anti").with_columns(is_moved=True)
+
+
+def _sort_copies_first(
+    rows: pl.DataFrame, earlier: pl.DataFrame, all_rows: pl.DataFrame
+) -> pl.DataFrame:
+    """Return `rows`, starting with the files that have mostly `earlier` rows.
+
+    Otherwise a new part or a changed value that repeats a row takes the position of its copy.
+    """
+    counts = rows.join(earlier, "row_hash", "semi").group_by("path_hash").len("copied_count")
+    counts = counts.join(all_rows.group_by("path_hash").len(), "path_hash")
+    copies = counts.filter(2 * pl.col("copied_count") > pl.col("len"))
+    return rows.sort(~_has_path_of(copies), maintain_order=True)
 
 
 def _select_shard_pairs(
@@ -274,7 +301,9 @@ def _select_shard_pairs(
         return pairs
     # A row that leaves a list of fraud labels for a file with an unrelated name is a decision.
     alerts = rows.filter(pl.col("is_fraud").all().over("path_hash"))["path_hash"].unique()
-    decisions = pairs.filter(~_have_shard_names(), pl.col("source").is_in(alerts.implode()))
+    # So is one that is appended to a later file: a shifted row would be at that file's start.
+    is_decision = ~_have_shard_names() | (pl.col("is_appended") & _has_later_name())
+    decisions = pairs.filter(is_decision, pl.col("source").is_in(alerts.implode()))
     pairs = pairs.join(decisions, ["path_hash", "source"], "anti")
     ids = earlier.filter(vanished_at=0).select("id_hash", "path_hash")
     targets = ids.filter(_has_path_of(pairs)).unique()
@@ -297,6 +326,12 @@ def _have_shard_names() -> pl.Expr:
         target.str.replace_all(pattern, "") == source.str.replace_all(pattern, "")
         for pattern in (r"\d+|[^/]$", r"[-_. ]?\d+")
     )
+
+
+def _has_later_name() -> pl.Expr:
+    """Return whether `path` has the length of `path_source`, and sorts after it."""
+    target, source = pl.col("path"), pl.col("path_source")
+    return (target.str.len_bytes() == source.str.len_bytes()) & (target > source)
 
 
 def _find_overlapping_directories(rows: pl.DataFrame, files: pl.DataFrame) -> pl.Series:
