@@ -59,9 +59,9 @@ class Editor:
         self.events.append(replace(exchange, request=self.writer.write_content(body)))
 
     @contextlib.contextmanager
-    def edit_manifest(self):
-        """Yield the manifest of version 2, and then replace it wherever it was served."""
-        digest = self.record.digests[2, "manifest"]
+    def edit_manifest(self, version=2):
+        """Yield the manifest of `version`, and then replace it wherever it was served."""
+        digest = self.record.digests[version, "manifest"]
         manifest = self.record.read_json(digest)
         yield manifest
         altered = self.writer.write_content(json.dumps(manifest).encode())

@@ -15,6 +15,7 @@ from tests.faults.checker.audit import (
     check_weights,
 )
 from tests.faults.checker.quorum import check_quorum
+from tests.faults.checker.reconciliation import check_reconciliation
 from tests.faults.checker.record import Record, Violation
 from tests.faults.checker.signatures import check_signatures
 from tests.faults.checker.traffic import check_traffic
@@ -41,6 +42,7 @@ PROMISES = {
     "quorum": (check_quorum,),
     "auditable_and_private": (
         check_weights,
+        check_reconciliation,
         check_acceptances,
         check_norms,
         check_policies,
