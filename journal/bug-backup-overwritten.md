@@ -12,6 +12,6 @@ code.
   audit log lacks one of the directory's records. The replaced file stays as `backup-previous.json`, which
   `restore --backup` accepts.
 - **Scripts.** Empty replicas now refuse to start a second history, so the replacements of the first two scripts
-  also delete `started` in the kits. They check the same.
+  run `backup` against them, and again after deleting `started` in the kits. They check the same.
 - **Cost.** After a restore that dropped anything, `backup` needs a new directory.
 - **Tests.** `tests/coordinator/restore/test_backup.py`.

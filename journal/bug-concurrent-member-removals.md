@@ -15,10 +15,11 @@ and 0.2 do not use the key, so the race remains for joins through them.
 
 The durability script needs the bug to go on: it stops a third replica before either has joined. Its
 replacement lets the first join finish unless there are only 3 voters, as the control did, with the same
-faults and checks.
+faults and checks. It also fails on 3 voters alone. A removal now takes more round trips than fit in the script's
+5 s on its delayed link, so the replacement waits until both former members are gone.
 
 **Cost.** Two more writes per change of the members.
 
 **Test.**
-`tests/coordinator/etcd/test_membership.py::test_paused_removal_through_another_peer_keeps_the_quorum`, and
-the search `CONCURRENT_REJOINS`
+`tests/coordinator/etcd/test_membership.py::test_paused_removal_through_another_peer_keeps_the_quorum` and
+`::test_rollback_to_the_time_of_concurrent_removals_keeps_a_later_write`, and the search `CONCURRENT_REJOINS`

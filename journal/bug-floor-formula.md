@@ -12,8 +12,9 @@ found by a model testing durability, and a model testing the operator's tools.
 - **Rejected.** Recording floors in the backup directory. It may be a read-only copy, and the versions after
   the floor would still be unknown.
 - **Script.** The first script computes the old formula itself. Its replacement omits the option, as the guide
-  now does, and checks the same.
-  Its synthetic bank used the version as a 32-bit snapshot number, and now sends 1.
+  now does. It also loses the kits, which record earlier floors, restores on other replicas, and mixes default
+  and explicit floors. Its synthetic bank used the version as a 32-bit snapshot number, and now counts its updates.
+  The old formula, passed as an explicit floor, is still too low.
 - **Cost.** Version numbers have 13 digits after a default restore. The default needs a clock that was not set
   back.
 - **Tests.** `tests/coordinator/restore/test_survivor.py`, the tests of the floor;

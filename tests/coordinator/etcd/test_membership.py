@@ -9,6 +9,7 @@ from fedspectra.coordinator.etcd.admission import MemberAdmission
 from fedspectra.coordinator.etcd.gateway import EtcdError, EtcdGateway
 from fedspectra.coordinator.etcd.member_rule import has_full_quorum
 from tests.coordinator.etcd.member_cluster import MemberCluster
+from tests.coordinator.etcd.test_member import OBSERVATION_SECONDS
 from tests.polling import TIMEOUT, wait_until
 
 
@@ -50,18 +51,44 @@ async def add_learner(cluster, index):
     await cluster.retry_request(lambda: membership.add_learner(gateway, config, address, None))
 
 
-@pytest.mark.parametrize("method", ["cluster/member/remove", "kv/txn"])
-async def test_paused_removal_through_another_peer_keeps_the_quorum(cluster, method):
+async def remove_members_concurrently(cluster, method):
     gateway = PausingGateway(cluster.members[1].gateway, method)
     paused_removal = asyncio.create_task(remove_member(cluster, gateway, 3))
     await asyncio.wait_for(gateway.is_paused.wait(), TIMEOUT)
     await remove_member(cluster, cluster.members[0].gateway, 4)
     gateway.is_resumed.set()
     await paused_removal
+
+
+@pytest.mark.parametrize("method", ["cluster/member/remove", "kv/txn"])
+async def test_paused_removal_through_another_peer_keeps_the_quorum(cluster, method):
+    await remove_members_concurrently(cluster, method)
     members = await list_members(cluster)
     removed_urls = {config.address.peer_url for config in cluster.configs[3:]}
     assert removed_urls.isdisjoint(member.peer_url for member in members)
     assert has_full_quorum(members, 3)
+
+
+async def test_rollback_to_the_time_of_concurrent_removals_keeps_a_later_write(cluster):
+    await remove_members_concurrently(cluster, "cluster/member/remove")
+    assert has_full_quorum(await list_members(cluster), 3)
+    await cluster.stop_members(1)
+    cluster.save_disk(1)
+    for index in (3, 4):
+        cluster.wipe_disk(index)
+    cluster.start_members(1, 3, 4)
+    await cluster.wait_until_ready()
+    await cluster.stop_members(2)
+    await cluster.write_key(0, "key", b"acknowledged")
+
+    await cluster.stop_members(0, 1, 3, 4)
+    cluster.roll_back_disk(1)
+    cluster.start_members(1, 2)
+    await asyncio.sleep(OBSERVATION_SECONDS)
+    assert not any(member.has_leader for member in cluster.members.values())
+    cluster.start_members(0, 3, 4)
+    await cluster.wait_until_ready()
+    assert [await cluster.read_key(index, "key") for index in range(5)] == [b"acknowledged"] * 5
 
 
 async def test_stopped_learner_does_not_block_the_next_join(cluster):

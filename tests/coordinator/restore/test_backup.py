@@ -53,6 +53,28 @@ async def test_backup_refuses_a_chain_without_its_head(tmp_path, version_floor, 
         assert read_files(tmp_path / "backup") == files
 
 
+async def test_backup_of_a_new_cluster_on_empty_disks_keeps_the_earlier_one_restorable(tmp_path):
+    async with run_cluster(tmp_path, {"a": 1, "b": 1}, 3) as cluster:
+        async with open_operator(cluster) as operator:
+            await operator.revoke("b")
+        expected = [await cluster.run_round(version, "a") for version in range(2)]
+        await back_up(cluster)
+        files = read_files(tmp_path / "backup")
+        await stop_cluster(cluster, 0, 1, 2)
+        for index in range(3):
+            (cluster.load_config(index).kit_directory / "started").unlink()
+        await cluster.start_replicas(0, 1, 2)
+        with pytest.raises(InputError, match="which the cluster lacks"):
+            await back_up(cluster)
+        assert read_files(tmp_path / "backup") == files
+
+        await stop_cluster(cluster, 0, 1, 2)
+        assert (await restore_cluster(cluster, 1000, "backup")).version == 2
+        assert [await cluster.wait_for_manifest(version) for version in (1, 2)] == expected
+        assert [bank.revoked for bank in (await cluster.get_status()).clients] == [False, True]
+        assert await get_audit_actions(cluster) == ["revoke", "restore"]
+
+
 async def test_backup_refuses_a_cluster_without_its_audit_records(tmp_path):
     async with run_cluster(tmp_path, {"a": 1, "b": 1}) as cluster:
         await back_up(cluster, "initial")

@@ -1,12 +1,15 @@
 """The recoveries in the tables of docs/guarantees.md that no other test follows to their end."""
 
 import asyncio
+import contextlib
 import dataclasses
 import shutil
 
 import msgspec
 import pytest
 
+from fedspectra.coordinator.etcd import peers
+from fedspectra.coordinator.etcd.binary import find_etcd_binary
 from fedspectra.coordinator.etcd.membership import list_members
 from fedspectra.coordinator.restore import restore_replica
 from fedspectra.coordinator.storage.disk import read_file
@@ -15,6 +18,8 @@ from fedspectra.protocol.wire import KNOWN_VERSION_HEADER
 from tests.coordinator.cluster import Cluster, run_cluster
 from tests.coordinator.restore.steps import back_up, open_operator, restore_cluster, stop_cluster
 from tests.polling import TIMEOUT, wait_until
+
+HALT_SECONDS = 5
 
 
 async def launch_replicas(cluster, *indices):
@@ -77,7 +82,19 @@ async def test_empty_replacement_ends_the_halt_of_a_restart_beside_lost_replicas
         await assert_recovered(cluster, header_digest)
 
 
-async def test_starting_a_stopped_joiner_lets_another_replica_join(tmp_path):
+async def test_returning_replica_ends_the_halt_of_a_restart_beside_it(tmp_path):
+    async with run_cluster(tmp_path, {"a": 1}, 3) as cluster:
+        await cluster.stop_replicas(2)
+        header_digest = await commit_everywhere(cluster)
+        await cluster.stop_replicas(0)
+        await launch_replicas(cluster, 0)
+        await wait_until_halted(cluster, 0)
+        await launch_replicas(cluster, 2)
+        await assert_recovered(cluster, header_digest)
+
+
+async def test_replica_joins_before_a_stopped_joiner_returns(tmp_path, monkeypatch):
+    monkeypatch.setattr(peers, "JOIN_TIMEOUT", 10 * TIMEOUT)
     async with run_cluster(tmp_path, {"a": 1}, 5) as cluster:
         header_digest = await commit_everywhere(cluster)
         await cluster.stop_replicas(3, 4)
@@ -87,9 +104,7 @@ async def test_starting_a_stopped_joiner_lets_another_replica_join(tmp_path):
         await launch_replicas(cluster, 3)
         await wait_for_learner(cluster)
         await cluster.stop_replicas(3)
-        await launch_replicas(cluster, 4)
-        joiner = cluster.replicas[4]
-        await wait_until(lambda: joiner.member.waiting_reason or joiner.is_ready)
+        await cluster.start_replicas(4)
         await launch_replicas(cluster, 3)
         await assert_recovered(cluster, header_digest)
 
@@ -177,6 +192,52 @@ async def test_emptying_the_replica_that_cannot_run_etcd_loses_nothing(tmp_path,
         await cluster.stop_replicas(0)
         shutil.rmtree(cluster.get_data_directory(0))
         await launch_replicas(cluster, 0)
+        await assert_recovered(cluster, header_digest)
+
+
+async def find_leader_index(cluster):
+    async with asyncio.timeout(TIMEOUT):
+        while True:
+            for index, replica in cluster.replicas.items():
+                with contextlib.suppress(UnavailableError):
+                    status = await replica.member.gateway.call("maintenance/status", {})
+                    if status.get("leader") == status["header"]["member_id"]:
+                        return index
+            await asyncio.sleep(0.01)
+
+
+@pytest.mark.parametrize("recovery", ["remove the cause", "empty the data directory"])
+async def test_halt_of_a_longest_log_without_etcd_ends_without_loss(
+    tmp_path, monkeypatch, recovery
+):
+    async with run_cluster(tmp_path, {"a": 1}, 3) as cluster:
+        header_digest = await commit_everywhere(cluster)
+        leader = await find_leader_index(cluster)
+        followers = sorted({0, 1, 2} - {leader})
+        await asyncio.gather(*map(cluster.stop_replicas, followers))
+        # The write cannot commit, so only the leader's log has it.
+        with contextlib.suppress(TimeoutError, UnavailableError):
+            await asyncio.wait_for(cluster.replicas[leader].member.gateway.write_barrier(), 1)
+        await cluster.stop_replicas(leader)
+        config, wrapper = cluster.load_config(leader), tmp_path / "etcd"
+        binary = find_etcd_binary(allow_install=True)
+        (marker := tmp_path / "full").touch()
+        wrapper.write_text(f'#!/bin/sh\n[ -e "{marker}" ] && ulimit -f 0\nexec "{binary}" "$@"\n')
+        wrapper.chmod(0o700)
+        config = dataclasses.replace(config, etcd_binary=wrapper)
+        with monkeypatch.context() as patch:
+            patch.setattr(cluster, "load_config", lambda _: config)
+            await launch_replicas(cluster, leader)
+        await launch_replicas(cluster, *followers)
+        await wait_until_halted(cluster, leader)
+        await asyncio.sleep(HALT_SECONDS)
+
+        if recovery == "remove the cause":
+            marker.unlink()
+        else:
+            await cluster.stop_replicas(leader)
+            shutil.rmtree(cluster.get_data_directory(leader))
+            await launch_replicas(cluster, leader)
         await assert_recovered(cluster, header_digest)
 
 

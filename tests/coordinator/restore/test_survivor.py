@@ -132,6 +132,24 @@ async def test_default_floor_reuses_no_number_after_repeated_losses_of_every_dis
             ).version
 
 
+@pytest.mark.parametrize("loses_kit", [False, True])
+async def test_default_floor_reuses_no_number_between_explicit_floors(cluster, loses_kit):
+    """An offline copy of the kit has no record of the earlier floors."""
+    kit_directory, last_version = cluster.load_config(0).kit_directory, 4
+    offline_kit = shutil.copytree(kit_directory, cluster.directory / "offline-kit")
+    banks = ["a"] if loses_kit else ["a", "b"]  # Only the copy keeps the revocation of `b`.
+    for margin in (1000, None, None, 0, None):
+        await stop_cluster(cluster, 0)
+        if loses_kit:
+            shutil.rmtree(kit_directory)
+            shutil.copytree(offline_kit, kit_directory)
+        await restore_cluster(cluster, None if margin is None else last_version + margin, "backup")
+        header = cluster.replicas[0].state.head.header
+        assert header.version > last_version
+        assert header.model_digest == cluster.headers[1].model_digest
+        last_version = (await cluster.run_round(header.version, *banks)).version
+
+
 async def test_default_floor_follows_the_highest_explicit_floor(cluster):
     await stop_cluster(cluster)
     await restore_cluster(cluster, 10**15)
