@@ -1,6 +1,6 @@
 # A second restore inherited `--discard-later-data`
 
-Suspected by a model testing restores, and reproduced by the model that fixed it.
+`plain_restore_inherits_discard`, found by a model testing restores.
 
 - **How it showed.** A plain `restore` on a replica with a pending `restore --discard-later-data` let the other replicas discard their later versions.
 - **Cause.** `create_restored_state` copied the pending restore's `discard_limit`. The time up to which that limit applies is the restore's epoch, so the

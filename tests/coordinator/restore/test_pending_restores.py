@@ -6,6 +6,7 @@ from itertools import permutations
 import msgspec
 import pytest
 
+from fedspectra.coordinator.etcd.decisions import Follow, Wait, decide_start
 from fedspectra.coordinator.etcd.restore_rule import has_later_data
 from fedspectra.coordinator.restore import restore_replica
 from fedspectra.coordinator.storage.state_files import (
@@ -140,3 +141,47 @@ async def test_advice_merges_restores_that_each_lack_a_change_of_the_others(tmp_
         await cluster.start_replicas(0, 1, 2)
         assert await cluster.replicas[2].read_header(1) == header
         assert (await get_audit_actions(cluster)).count("renew") == 3
+
+
+@pytest.mark.parametrize(
+    ("indices", "extra_content"),
+    [((2, 0), "version"), ((0, 2), "version"), ((2, 0), "change"), ((2, 0), None), ((0, 2), None)],
+    ids=str,
+)
+async def test_pending_restore_stays_out_only_if_the_running_one_lacks_its_content(
+    tmp_path, indices, extra_content
+):
+    async with run_cluster(tmp_path, {"a": 1, "b": 1}, 3) as cluster:
+        await back_up(cluster, "backup-0")
+        if extra_content == "version":
+            await cluster.run_round(0, "a", "b")
+        elif extra_content == "change":
+            async with open_operator(cluster) as operator:
+                await operator.accept_baseline("b")
+        await back_up(cluster, "backup-2")
+        await stop_cluster(cluster, 0, 1, 2)
+        for index in indices:
+            await restore_replica(cluster.load_config(index), None, tmp_path / f"backup-{index}")
+        await cluster.start_replicas(0, 1)
+        config = cluster.load_config(2)
+        for peer in cluster.replicas.values():
+            statuses = {
+                config.name: await read_member_status(cluster, 2),
+                peer.config.name: await peer.member.read_status(),
+            }
+            decision = decide_start(
+                config.name, statuses, config.configuration.current, awaits_silent_replicas=False
+            )
+            assert isinstance(decision, Wait if extra_content else Follow)
+
+
+async def test_restore_of_the_running_epoch_is_cancelled(tmp_path):
+    async with run_cluster(tmp_path, {"a": 1}, 3) as cluster:
+        await stop_cluster(cluster)
+        await restore_cluster(cluster, 100)
+        await set_quorum(cluster, 80)
+        await back_up(cluster)
+        await stop_cluster(cluster, 2)
+        await restore_replica(cluster.load_config(2), None, tmp_path / "backup")
+        await cluster.start_replicas(0, 1, 2)
+        assert cluster.replicas[2].state.version == 102

@@ -328,6 +328,7 @@ def decide_rejoin(
             discard_limit=target.discard_limit,
             earlier_discard_limits=target.earlier_discard_limits,
             origin=target.origin,
+            restore_summary=target.restore_summary,
         )
     )
 

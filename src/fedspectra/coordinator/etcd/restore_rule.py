@@ -77,6 +77,7 @@ def complete_restored_state(data: MemberData, statuses: Iterable[MemberStatus]) 
                 earlier_discard_limits=state.earlier_discard_limits
                 or status.earlier_discard_limits,
                 origin=status.origin if state.origin == UNKNOWN_HISTORY else state.origin,
+                restore_summary=state.restore_summary or status.restore_summary,
             )
     return state
 
@@ -112,8 +113,18 @@ def _has_restored_more(status: MemberStatus, target: MemberStatus) -> bool:
     """
     own, other = status.restored_content, target.restored_content
     has_consent = target.discard_limit and target.discard_limit.log_index == MAX_LOG_INDEX
-    if own is None or other is None:
+    if own is None:
         return False
+    if other is None:
+        summary = target.restore_summary
+        if summary is None or has_consent:
+            return False
+        # A later restore may have read the versions and changes of the epoch of `target` itself.
+        is_from_target = status.epoch > target.epoch and (
+            own.version > summary.version_floor
+            or (status.replaced_term is not None and status.replaced_term.epoch == target.epoch)
+        )
+        return not (is_from_target or summary.includes_content(own))
     if status.epoch < target.epoch and not other.includes_floor(own):
         return True
     return not (has_consent or (other.includes_versions(own) and other.includes_changes(own)))

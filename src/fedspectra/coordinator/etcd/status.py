@@ -40,6 +40,24 @@ class HistoryIds(NamedTuple):
 UNKNOWN_HISTORY = HistoryIds()
 
 
+class RestoreSummary(NamedTuple):
+    """The part of `RestoredContent` that is small enough for every status of the epoch."""
+
+    version_ranges: tuple[tuple[str, int], ...]
+    change_count: int
+    lost_amendments: frozenset[str]
+    version_floor: int
+
+    def includes_content(self, other: "RestoredContent") -> bool:
+        """Return whether the restore had the versions and amendments of `other`, and at least as
+        many audit records."""
+        return (
+            RestoredContent(self.version_ranges).includes_versions(other)
+            and self.change_count >= len(other.change_digests)
+            and not other.kept_amendments & self.lost_amendments
+        )
+
+
 class RestoredContent(NamedTuple):
     """What a restore has read from its replica, and a later restore must not drop."""
 
@@ -74,6 +92,12 @@ class RestoredContent(NamedTuple):
     def includes_floor(self, other: "RestoredContent") -> bool:
         """Return whether `version_floor` reaches that of `other`, or explicitly overrides it."""
         return self.is_floor_explicit or self.version_floor >= other.version_floor
+
+    def create_summary(self) -> RestoreSummary:
+        """Return what each member of this restore's epoch records of it."""
+        return RestoreSummary(
+            self.version_ranges, len(self.change_digests), self.lost_amendments, self.version_floor
+        )
 
 
 class MemberState(Message, frozen=True, kw_only=True):
@@ -116,6 +140,8 @@ class MemberState(Message, frozen=True, kw_only=True):
     """The replica that owns the data. None if no start has recorded it yet."""
     restored_content: RestoredContent | None = None
     """What the restore that created the data contains. Only its founder records it."""
+    restore_summary: RestoreSummary | None = None
+    """What the restore of `epoch` contained. Every member records it."""
 
 
 class ConfirmedDigest(NamedTuple):
@@ -169,6 +195,7 @@ class MemberStatus(
     cluster_token: str | None = None
     history_id: str | None = None
     root_digest: str | None = None
+    restore_summary: RestoreSummary | None = None
     full_quorum_position: LogPosition | None = None
     """These are the fields of `MemberState`. Releases before 0.3 send None for the last."""
     cluster_id: int = 0
@@ -252,6 +279,7 @@ def describe_member(
         cluster_token=state.cluster_token,
         history_id=state.history_id,
         root_digest=state.root_digest,
+        restore_summary=state.restore_summary,
         cluster_id=data.log.cluster_id if data.log and not state.is_joining else 0,
         has_served=has_served,
         confirmed_digest=confirmed_digest,

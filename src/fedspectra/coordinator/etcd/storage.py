@@ -35,6 +35,7 @@ _EXTENSION_FIELDS = (
     "root_digest",
     "replica_name",
     "restored_content",
+    "restore_summary",
 )
 _EMPTY_FIELDS = {"replaced_change": None, "discard_limit": None}
 """The values of the fields that format 1 lacks."""

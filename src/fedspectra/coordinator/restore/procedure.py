@@ -193,7 +193,7 @@ async def restore_replica(
             version_floor=version_floor,
             is_floor_explicit=is_floor_explicit,
         )
-        state = replace(state, restored_content=content)
+        state = replace(state, restored_content=content, restore_summary=content.create_summary())
         config.configuration.write_file()
         # With these, the restore can be repeated after its etcd data has been moved away.
         pending_restore = PendingRestore(version_floor=version_floor, policy_change=policy_change)
