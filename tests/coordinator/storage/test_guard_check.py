@@ -5,6 +5,7 @@ import contextlib
 import itertools
 import random
 import re
+from dataclasses import replace
 from functools import partial
 from unittest.mock import AsyncMock
 
@@ -15,7 +16,14 @@ from fedspectra.coordinator import audit
 from fedspectra.coordinator.etcd import membership, verification
 from fedspectra.coordinator.etcd.failures import InvalidDataError
 from fedspectra.coordinator.etcd.gateway import EtcdChecksumError, EtcdUnavailableError
-from fedspectra.coordinator.etcd.operations import Compare, Delete, ListKeys, Put
+from fedspectra.coordinator.etcd.operations import (
+    MISMATCH_KEY,
+    Compare,
+    Delete,
+    KeyValue,
+    ListKeys,
+    Put,
+)
 from fedspectra.coordinator.rounds.records import StaleRejection
 from fedspectra.coordinator.storage.guard_check import MAX_GUARD_WRITE_COUNT, GuardChecker
 from fedspectra.coordinator.storage.metadata import MetadataStore
@@ -130,9 +138,9 @@ async def test_flipped_bit_in_any_item_that_was_current_is_detected(tmp_path, se
         assert len(items) > 8
         for item in sorted(items, key=repr):
             offsets = find_field_offsets(member, item)
-            # No comparison depends on the other fields of a guard that was overwritten.
+            # No comparison depends on the `create_revision` of a guard that was overwritten.
             is_new_guard = item.version > 1 and item.mod_revision > known.revision
-            fields = ["mod_revision"] if is_new_guard else FIELDS
+            fields = ["mod_revision", "version"] if is_new_guard else FIELDS
             for field, bit_index in itertools.product(fields, range(7)):
                 flip_field_bit(member, offsets[field], bit_index)
                 with pytest.raises(EtcdChecksumError):
@@ -329,22 +337,130 @@ async def test_removal_is_not_recorded_over_a_concurrent_one_with_a_damaged_revi
             await membership._record_removal(member.gateway, basis, b"2")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="damage that disappears leaves no local evidence"
-)
-async def test_divergence_is_detected_after_the_flipped_bit_is_restored(tmp_path):
+def create_item(name, create_revision, mod_revision, version):
+    return KeyValue(f"key-{name}", b"", create_revision, mod_revision, version)
+
+
+FIRST_GUARD, SECOND_GUARD = create_item("guard-0", 2, 2, 1), create_item("guard-1", 3, 3, 1)
+INCONSISTENT_HISTORIES = {
+    "record is missing without a write of a guard": {
+        10: [FIRST_GUARD, create_item("record-0", 5, 5, 1)],
+        11: [FIRST_GUARD],
+    },
+    "mod_revision 15 of the only written guard has become 14": {
+        10: [FIRST_GUARD],
+        15: [create_item("guard-0", 2, 14, 2)],
+    },
+    "mod_revision 15 of one of two written guards has become 14": {
+        10: [FIRST_GUARD, SECOND_GUARD],
+        15: [create_item("guard-0", 2, 15, 2), create_item("guard-1", 3, 14, 2)],
+    },
+}
+"""The items that etcd returns from each revision on."""
+
+
+@pytest.mark.parametrize("name", INCONSISTENT_HISTORIES)
+async def test_key_that_differs_between_two_listings_without_a_write_is_detected(name):
+    def list_keys(_operation, revision):
+        history = INCONSISTENT_HISTORIES[name]
+        return history[max(each for each in history if each <= revision)]
+
+    gateway = AsyncMock(list_keys=AsyncMock(side_effect=list_keys))
+    checker = GuardChecker(gateway, LIST_KEYS, "key-record-")
+    known, listing = [await read_listing(checker, gateway, revision) for revision in (10, 20)]
+    with pytest.raises(EtcdChecksumError, match="expected create_revision"):
+        await checker.verify_writes(known, listing)
+
+
+async def create_initialized_stores(tmp_path, cluster):
+    """Return a store for each member of `cluster`, which reads only when it is called."""
+    async with run_cluster(tmp_path / "source", {"a": 1}) as source:
+        state = source.replicas[0].state
+    stores = [
+        MetadataStore(member.gateway, lambda _: None, AsyncMock(wraps=member.confirm_revision))
+        for member in cluster.members.values()
+    ]
+    for store in stores:
+        await store.start_incarnation()
+    await store.initialize(store.create_initialization_guard(), state.head, state.enrollments)
+    for store in stores:
+        await store._write_barrier()
+        store._confirm_revision.reset_mock()
+    return stores
+
+
+async def assert_view_is_unconfirmed(store):
+    """Assert that the next transaction of `store` waits for a majority that does not confirm it."""
+    barrier = asyncio.create_task(store._write_barrier())
+    await wait_until(lambda: barrier.done() or store._confirm_revision.await_count > 3)
+    assert barrier.cancel()
+
+
+@pytest.mark.parametrize("field", ["mod_revision", "version"])
+async def test_divergence_is_detected_after_the_flipped_bit_is_restored(tmp_path, field):
     async with MemberCluster(tmp_path, 3) as cluster:
-        intact, damaged = cluster.members[0], cluster.members[1]
-        for _ in range(3):
-            await cluster.write_key(1, "key-guard", b"")
-        checker = GuardChecker(damaged.gateway, LIST_KEYS, "key-record-")
-        known = await read_listing(checker, damaged.gateway, await damaged.gateway.write_barrier())
-        is_current = Compare("key-guard", "mod", "==", known.guards["key-guard"].mod_revision)
-        await flip_current_item(damaged, "key-guard", "mod_revision", 6)
-        await intact.gateway.transact([is_current], [Put("key-guard", b"")])
-        await damaged.gateway.write_barrier()
-        await flip_current_item(damaged, "key-guard", "mod_revision", 6)
-        revision = await damaged.gateway.write_barrier()
-        listing = await read_listing(checker, damaged.gateway, revision)
-        with contextlib.suppress(EtcdChecksumError):
-            assert not await checker.verify_writes(known, listing)
+        intact, damaged, other = await create_initialized_stores(tmp_path, cluster)
+        member, key = cluster.members[1], STATE_PREFIX + "incarnation"
+        await flip_current_item(member, key, field, 6)
+        await intact.append_record(intact.view, StaleRejection("a", 0))
+        await cluster.retry_request(member.gateway.write_barrier)
+        await flip_current_item(member, key, field, 6)
+        await assert_view_is_unconfirmed(damaged)
+        await other._write_barrier()
+        assert other.view.state == intact.view.state != damaged.view.state
+
+
+async def test_outdated_write_fails_although_a_flipped_bit_matches_its_revision(tmp_path):
+    async with MemberCluster(tmp_path, 3) as cluster:
+        intact, damaged, _ = await create_initialized_stores(tmp_path, cluster)
+        member, key, view = cluster.members[1], STATE_PREFIX + "incarnation", intact.view
+        outdated = replace(
+            view,
+            guard_revisions={**view.guard_revisions, key: view.guard_revisions[key] ^ 64},
+            guard_versions={**view.guard_versions, key: view.guard_versions[key] - 1},
+        )
+        await flip_current_item(member, key, "mod_revision", 6)
+        await intact.append_record(outdated, StaleRejection("a", 0))
+        await cluster.retry_request(member.gateway.write_barrier)
+        await flip_current_item(member, key, "mod_revision", 6)
+        assert not (await member.gateway.read_range(STATE_PREFIX + "batches/", True)).items
+        await assert_view_is_unconfirmed(damaged)
+
+
+async def test_intact_members_record_a_mismatch_only_for_a_damaged_operand(tmp_path):
+    async with MemberCluster(tmp_path, 3) as cluster:
+        stores = await create_initialized_stores(tmp_path, cluster)
+        store, outdated = stores[0], stores[0].view
+        await store.append_record(outdated, StaleRejection("a", 0))
+        has_all_records = outdated.compare_records(STATE_PREFIX + "batches/")
+        assert has_all_records.equivalent
+        assert not (await store._transact([has_all_records], [Put("barrier", b"")])).succeeded
+        await store.start_incarnation()
+        await store.append_record(outdated, StaleRejection("a", 1))
+        assert await cluster.read_key(0, MISMATCH_KEY) is None
+        await store.append_record(replace(store.view, guard_versions={}), StaleRejection("a", 2))
+        assert await cluster.read_key(0, MISMATCH_KEY) == b""
+        for each in stores:
+            await asyncio.wait_for(each._write_barrier(), TIMEOUT)
+            assert each.view.state == store.view.state
+
+
+async def test_record_that_one_read_omits_reaches_the_view(tmp_path):
+    async with run_cluster(tmp_path, {"a": 1}) as cluster:
+        replica = cluster.replicas[0]
+        store, gateway = await create_idle_store(replica), replica.member.gateway
+        await replica.metadata.append_record(replica.metadata.view, StaleRejection("a", 0))
+        revision = await gateway.write_barrier()
+        listed_items = await gateway.list_keys(ListKeys(STATE_PREFIX), revision)
+        with contextlib.suppress(EtcdUnavailableError):
+            await store._apply_changes(revision, [], listed_items)
+        await store._write_barrier()
+        assert store.view.state == replica.state
+
+
+async def test_no_second_field_is_compared_beside_an_earlier_release(tmp_path, monkeypatch):
+    async with run_cluster(tmp_path, {"a": 1}) as cluster:
+        view = cluster.replicas[0].metadata.view
+    monkeypatch.setattr(type(view.state), "is_upgraded", False)
+    conditions = [*view.compare_guards(STATE_PREFIX + "head"), view.compare_untrained_batches()]
+    assert not any(each.equivalent for each in conditions)

@@ -21,6 +21,7 @@ from fedspectra.coordinator.etcd.operations import (
     TransactionResult,
     append_checksum,
     encode_key_range,
+    encode_transaction,
 )
 from fedspectra.protocol.errors import FedspectraError, UnavailableError
 
@@ -87,19 +88,13 @@ class EtcdGateway:
         failure: Sequence[Operation] = (),
     ) -> TransactionResult:
         """Atomically apply `success` if every comparison holds, otherwise `failure`."""
-        reply = await self.call(
-            "kv/txn",
-            {
-                "compare": [comparison.encode() for comparison in compare],
-                "success": [operation.encode() for operation in success],
-                "failure": [operation.encode() for operation in failure],
-            },
-        )
+        reply = await self.call("kv/txn", encode_transaction(compare, success, failure))
         succeeded = reply.get("succeeded", False)
         operations = success if succeeded else failure
+        responses = [each for each in reply.get("responses", ()) if "response_txn" not in each]
         ranges = [
             _decode_range(response["response_range"], keys_only=isinstance(operation, ListKeys))
-            for operation, response in zip(operations, reply.get("responses", ()), strict=True)
+            for operation, response in zip(operations, responses, strict=True)
             if "response_range" in response
         ]
         return TransactionResult(succeeded, _get_revision(reply), ranges)

@@ -4,10 +4,13 @@ The gateway encodes bytes as base64 and 64-bit integers as strings, and omits ze
 """
 
 import zlib
+from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Any, Literal
 
 CHECKSUM_BYTES = 4
+MISMATCH_KEY = "comparison-mismatch"
+"""A member writes this key if a transaction's conditions and their equivalents disagree on it."""
 
 _RESULTS = {"==": "EQUAL", "!=": "NOT_EQUAL", "<": "LESS", ">": "GREATER"}
 _OPERAND_FIELDS = {
@@ -101,6 +104,8 @@ class Compare:
     operator: Literal["==", "!=", "<", ">"]
     operand: int | bytes
     prefix: bool = False
+    equivalent: "Compare | None" = None
+    """A condition on another field, which has the same outcome on an intact member."""
 
     def encode(self) -> dict[str, Any]:
         return {
@@ -109,6 +114,31 @@ class Compare:
             "result": _RESULTS[self.operator],
             _OPERAND_FIELDS[self.target]: self.operand,
         }
+
+
+def encode_transaction(
+    compare: Sequence[Compare], success: Sequence[Operation], failure: Sequence[Operation]
+) -> dict[str, Any]:
+    """Return the request that applies `success` if `compare` and its equivalents hold.
+
+    Otherwise it applies `failure`. With any equivalent, a nested transaction precedes that branch,
+    and writes `MISMATCH_KEY` if only one of the two sets holds. So one damaged field cannot make a
+    transaction succeed, and leaves a lasting record if it makes one fail.
+    """
+    conditions = [each.encode() for each in compare]
+    equivalents = [each.equivalent.encode() for each in compare if each.equivalent]
+    request = {
+        "compare": conditions + equivalents,
+        "success": [operation.encode() for operation in success],
+        "failure": [operation.encode() for operation in failure],
+    }
+    if equivalents:
+        writes = [Put(MISMATCH_KEY, b"").encode()]
+        alternatives = [(each.equivalent or each).encode() for each in compare]
+        inner = {"request_txn": {"compare": alternatives, "success": writes}}
+        outer = {"request_txn": {"compare": conditions, "success": writes, "failure": [inner]}}
+        request["failure"].insert(0, outer)
+    return request
 
 
 def create_existence_condition(key: str) -> Compare:

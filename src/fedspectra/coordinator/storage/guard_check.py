@@ -2,11 +2,13 @@
 
 Raft replicates a transaction, not its outcome: each member evaluates the comparisons on the
 revision numbers in its own database file, which have no checksum. A member diverges only if a
-compared item is damaged while it is current. Damage persists, and etcd keeps replaced items until
-a compaction, so it suffices to check afterwards each item that was current since the last check.
+compared item is damaged while it is current. etcd keeps replaced items until a compaction, so it
+suffices to check afterwards each item that was current since the last check. If the damage has
+disappeared by then, the transaction that it affected has written `MISMATCH_KEY`.
 
 An item from before that check must be unchanged. A later one must have the `mod_revision` at which
-etcd's index returns it. The index is in memory, so damage to the file does not affect it.
+etcd's index returns it, and the next `version`. The index is in memory, so damage to the file does
+not affect it.
 """
 
 import asyncio
@@ -19,7 +21,7 @@ from fedspectra.coordinator.etcd.gateway import (
     EtcdCompactedError,
     EtcdGateway,
 )
-from fedspectra.coordinator.etcd.operations import KeyValue, ListKeys
+from fedspectra.coordinator.etcd.operations import MISMATCH_KEY, KeyValue, ListKeys
 
 MAX_GUARD_WRITE_COUNT = 8
 """Each write takes one round trip to verify, so a longer sequence could exceed every timeout."""
@@ -56,8 +58,10 @@ class GuardChecker:
         """Return True if every listed key was intact from the verified `known` to `listing`.
 
         Raise EtcdChecksumError if one was damaged. Return False if the member cannot decide,
-        because the writes are compacted or exceed `MAX_GUARD_WRITE_COUNT`.
+        because the writes are compacted, exceed `MAX_GUARD_WRITE_COUNT` or include `MISMATCH_KEY`.
+        An intact member also writes that key, if a transaction has a damaged member's operand.
         """
+        has_mismatch = listing.guards.get(MISMATCH_KEY) != known.guards.get(MISMATCH_KEY)
         for write_count in range(MAX_GUARD_WRITE_COUNT + 1):
             _check_listing(known, listing)
             written = [
@@ -65,7 +69,7 @@ class GuardChecker:
             ]
             if not written:
                 _check_retained_keys(known.records, listing.records, listing.revision)
-                return True
+                return not has_mismatch
             if write_count == MAX_GUARD_WRITE_COUNT:
                 break
             revision = max(item.mod_revision for item in written)
@@ -87,6 +91,8 @@ class GuardChecker:
             key: item for key, item in listing.guards.items() if item.mod_revision != revision
         }
         _check_retained_keys(earlier, previous.guards, previous.revision)
+        for key in listing.guards.keys() - earlier.keys():
+            _check_next_version(previous.guards.get(key), listing.guards[key])
         return previous
 
 
@@ -118,6 +124,14 @@ def _check_retained_keys(
                 f"etcd key {key[:100]!r} has {_format_numbers(actual.get(key))} at revision "
                 f"{revision}, expected {_format_numbers(item)}"
             )
+
+
+def _check_next_version(previous: KeyValue | None, item: KeyValue) -> None:
+    if item.version != (previous.version if previous else 0) + 1:
+        raise EtcdChecksumError(
+            f"etcd key {item.key[:100]!r} has {_format_numbers(item)}, but had "
+            f"{_format_numbers(previous)} before that write"
+        )
 
 
 def _format_numbers(item: KeyValue | None) -> str:

@@ -86,7 +86,7 @@ _RECORD_DECODER: msgspec.json.Decoder[RoundRecord] = msgspec.json.Decoder(RoundR
 
 @dataclass(frozen=True)
 class StateView:
-    """The state at `revision`, and the revisions of the guard keys.
+    """The state at `revision`, and the `mod_revision` and `version` of the guard keys.
 
     The incarnation key changes whenever a replica starts. Comparing it makes a write fail if a
     replica that acknowledged its blobs may have lost them since.
@@ -95,6 +95,7 @@ class StateView:
     state: RoundState
     revision: int
     guard_revisions: Mapping[str, int]
+    guard_versions: Mapping[str, int]
 
     @property
     def head_revision(self) -> int:
@@ -107,11 +108,27 @@ class StateView:
         return changed_keys == [_INCARNATION_KEY]
 
     def compare_guards(self, *keys: str) -> list[Compare]:
-        return [Compare(key, "mod", "==", self.guard_revisions.get(key, 0)) for key in keys]
+        """Return the conditions that none of the guard `keys` was written after this view."""
+        return [
+            self._add_equivalent(
+                Compare(key, "mod", "==", self.guard_revisions.get(key, 0)),
+                Compare(key, "version", "==", self.guard_versions.get(key, 0)),
+            )
+            for key in keys
+        ]
+
+    def compare_records(self, prefix: str) -> Compare:
+        """Return the condition that no record under `prefix` was written after this view."""
+        condition = Compare(prefix, "mod", "<", self.revision + 1, prefix=True)
+        return self._add_equivalent(condition, replace(condition, target="create"))
 
     def compare_untrained_batches(self) -> Compare:
         """Return the condition that `state` has every untrained update of the round."""
-        return Compare(_UNTRAINED_BATCH_PREFIX, "mod", "<", self.revision + 1, prefix=True)
+        return self.compare_records(_UNTRAINED_BATCH_PREFIX)
+
+    def _add_equivalent(self, condition: Compare, equivalent: Compare) -> Compare:
+        # Releases 0.1 and 0.2 check no field, so each compared one could make them diverge.
+        return replace(condition, equivalent=equivalent) if self.state.is_upgraded else condition
 
 
 class StoredHeartbeat(NamedTuple):
@@ -216,7 +233,7 @@ class MetadataStore:
             # The replicas of an earlier release do not mark their batches.
             infix = _ACCEPTANCE_INFIX if basis.state.is_upgraded else ""
             compare += (
-                Compare(prefix + infix, "mod", "<", basis.revision + 1, prefix=True)
+                basis.compare_records(prefix + infix)
                 for prefix in (_RECORD_PREFIX, _UNTRAINED_BATCH_PREFIX)
             )
         await self._transact(compare, [_put_json(_HEAD_KEY, head)])
@@ -392,6 +409,7 @@ class MetadataStore:
                 return
             await self._verify_listing(self._guard_checker.create_listing(revision, listed_items))
             changes = {item.key: item for item in items if item.mod_revision > self._revision}
+            _check_changes(changes, listed_items, self._revision)
             if item := changes.get(_CONFIGURATION_KEY):
                 self._adopt_configuration(msgspec.json.decode(item.value, type=SignedConfiguration))
             if changes and (self.is_initialized or _HEAD_KEY in changes):
@@ -422,7 +440,9 @@ class MetadataStore:
         records.sort(key=lambda item: item.mod_revision)
         state = apply_records(state, [_RECORD_DECODER.decode(item.value) for item in records])
         guards |= {key: changes[key].mod_revision for key in _GUARD_KEYS if key in changes}
-        return StateView(state, revision, guards)
+        versions = dict(self.view.guard_versions) if self.is_initialized else {}
+        versions |= {key: changes[key].version for key in _GUARD_KEYS if key in changes}
+        return StateView(state, revision, guards, versions)
 
 
 async def read_enrollments(
@@ -461,6 +481,21 @@ async def read_past_heads(gateway: EtcdGateway) -> list[Head]:
             heads.append(_decode_head(items[0].value))
             items = (await gateway.read_range(_HEAD_KEY, revision=items[0].mod_revision - 1)).items
     return heads
+
+
+def _check_changes(
+    changes: Mapping[str, KeyValue], listed_items: Sequence[KeyValue], base_revision: int
+) -> None:
+    """Raise EtcdUnavailableError unless `changes` has the state keys of `listed_items` that were
+    written after `base_revision`. They differ if a bit has flipped between the two reads."""
+    expected = {
+        item
+        for item in listed_items
+        if item.mod_revision > base_revision and item.key.startswith(_STATE_PREFIX)
+    }
+    if differences := expected ^ {replace(item, value=b"") for item in changes.values()}:
+        key = min(item.key for item in differences)
+        raise EtcdUnavailableError(f"two reads of etcd key {key[:100]!r} at one revision differ")
 
 
 def _put_json(key: str, value: object) -> Put:
