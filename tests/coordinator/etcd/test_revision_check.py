@@ -8,11 +8,12 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
-from fedspectra.coordinator.etcd import verification
+from fedspectra.coordinator.etcd import revision_check, verification
 from fedspectra.coordinator.etcd.failures import InvalidDataError
 from fedspectra.coordinator.etcd.gateway import EtcdChecksumError
 from fedspectra.coordinator.etcd.operations import Delete, Put
 from fedspectra.coordinator.etcd.revision_check import check_history
+from fedspectra.coordinator.etcd.storage import MemberStorage
 from tests.coordinator.etcd.member_cluster import MemberCluster
 from tests.coordinator.etcd.test_root_header import commit_database
 from tests.polling import wait_until
@@ -155,10 +156,21 @@ async def test_revisions_during_a_check_count_toward_the_next(monkeypatch):
         await asyncio.wait([task])
 
 
-@pytest.mark.parametrize("is_compared", [False, True])
+async def test_timeout_of_the_replay_without_a_digest_blocks_no_start(tmp_path, monkeypatch):
+    monkeypatch.setattr(revision_check, "_REPLAY_TIMEOUT", 0.0)
+    monkeypatch.setattr(verification, "check_confirmed_digest", AsyncMock(return_value=False))
+    async with MemberCluster(tmp_path, 3) as cluster:
+        await cluster.write_key(0, "key-0", b"value")
+
+
+@pytest.mark.parametrize(
+    ("has_digest", "is_compared"), [(False, False), (True, False), (True, True)]
+)
 async def test_snapshot_of_a_running_damaged_leader_is_not_confirmed(
-    tmp_path, monkeypatch, is_compared
+    tmp_path, monkeypatch, has_digest, is_compared
 ):
+    if not has_digest:
+        monkeypatch.setattr(MemberStorage, "write_confirmed_digest", Mock())
     verifiers = []
 
     async def record_verifier(verifier, *_):

@@ -21,6 +21,10 @@ _REPLAY_TIMEOUT = 20.0
 _CONCURRENT_READS = 128
 
 
+class ReplayTimeoutError(EtcdUnavailableError):
+    """etcd's watch has not returned the writes within `_REPLAY_TIMEOUT`."""
+
+
 async def check_confirmed_digest(gateway: EtcdGateway, confirmed: ConfirmedDigest) -> bool:
     """Return whether the member has `confirmed.revision`. Raise EtcdChecksumError if it differs."""
     digest = await compute_state_digest(gateway, confirmed.revision)
@@ -44,7 +48,7 @@ async def check_history(gateway: EtcdGateway, base_revision: int, last_revision:
             await _read_items(gateway, base_revision)
             raise
         except TimeoutError as error:
-            raise EtcdUnavailableError(
+            raise ReplayTimeoutError(
                 f"etcd did not return revisions {base_revision + 1} to {last_revision} within "
                 f"{_REPLAY_TIMEOUT:g} s"
             ) from error

@@ -9,7 +9,11 @@ from collections import Counter
 from collections.abc import Awaitable, Callable, Sequence
 
 from fedspectra.coordinator.config import ReplicaConfig
-from fedspectra.coordinator.etcd.compaction import RETAINED_REVISIONS, compute_compaction_revision
+from fedspectra.coordinator.etcd.compaction import (
+    COMPACTION_STEP,
+    RETAINED_REVISIONS,
+    compute_compaction_revision,
+)
 from fedspectra.coordinator.etcd.decisions import find_epoch_conflict, list_peers_with_leader
 from fedspectra.coordinator.etcd.failures import InvalidDataError, StalledMemberError
 from fedspectra.coordinator.etcd.gateway import (
@@ -34,7 +38,11 @@ from fedspectra.coordinator.etcd.membership import (
 )
 from fedspectra.coordinator.etcd.peers import PeerClient
 from fedspectra.coordinator.etcd.restore_rule import select_epoch
-from fedspectra.coordinator.etcd.revision_check import check_confirmed_digest, check_history
+from fedspectra.coordinator.etcd.revision_check import (
+    ReplayTimeoutError,
+    check_confirmed_digest,
+    check_history,
+)
 from fedspectra.coordinator.etcd.start_rule import is_adding_fourth_replica
 from fedspectra.coordinator.etcd.status import ConfirmedDigest, MemberState, MemberStatus
 from fedspectra.coordinator.etcd.storage import MemberStorage
@@ -305,8 +313,20 @@ class MemberVerifier:
         if not (confirmed and await check_confirmed_digest(self._gateway, confirmed)):
             confirmed = await self._fetch_confirmed_digest(compute_compaction_revision(revision))
             if not (confirmed and await check_confirmed_digest(self._gateway, confirmed)):
+                await self._check_retained_history(revision)
                 return
         await check_history(self._gateway, confirmed.revision, revision)
+
+    async def _check_retained_history(self, revision: int) -> None:
+        """Raise EtcdChecksumError if the retained writes up to `revision` contradict each other.
+
+        This replay is the longest, so its timeout must not keep a slow member from a first digest.
+        """
+        base_revision = max(compute_compaction_revision(revision + COMPACTION_STEP), 1)
+        try:
+            await check_history(self._gateway, base_revision, revision)
+        except ReplayTimeoutError as error:
+            logger.warning("the etcd history is not checked: %s", error)
 
     async def _fetch_confirmed_digest(self, min_revision: int) -> ConfirmedDigest | None:
         """Return a digest of `min_revision` or later from a peer in this member's etcd cluster."""
