@@ -1,6 +1,6 @@
 """The exhaustive search at a quick depth. `benchmarks.rejoin_search` goes deeper."""
 
-from itertools import product
+from itertools import permutations, product
 
 import pytest
 
@@ -31,6 +31,11 @@ SEARCHES = {
     "concurrent rejoins": [CONCURRENT_REJOINS],
     "upgrade from release 0.1": [ROLLBACK_DURING_UPGRADE],
     "damaged disk and restore": [RESTORE_BESIDE_DAMAGE],
+    "unreadable disk": [
+        Bounds(3, 1, kinds)
+        for kind in ("crash", "empty disk", "restore")
+        for kinds in permutations([kind, "unreadable disk"])
+    ],
     "disk loss during a join": [
         Bounds(3, 0, ("restore beside empty disks", "empty disk")),
         Bounds(3, 0, ("add", "empty disk")),

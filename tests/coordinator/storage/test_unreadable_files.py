@@ -10,8 +10,10 @@ from pathlib import Path
 import pytest
 
 from fedspectra.coordinator import replica as replica_module
-from fedspectra.coordinator.etcd import wal
-from fedspectra.coordinator.etcd.status import MemberState
+from fedspectra.coordinator.etcd import admission, wal
+from fedspectra.coordinator.etcd.decisions import can_replace_unreadable_data
+from fedspectra.coordinator.etcd.start_rule import DEFAULT_CLUSTER_TOKEN
+from fedspectra.coordinator.etcd.status import EpochTerm, MemberState, MemberStatus
 from fedspectra.coordinator.etcd.storage import open_member_storage
 from fedspectra.coordinator.kit_revocations import read_recorded_configuration, record_configuration
 from fedspectra.coordinator.restore import restore_replica
@@ -22,6 +24,7 @@ from fedspectra.pki import layout
 from fedspectra.protocol.configuration import CONFIGURATION_FILE
 from fedspectra.transport.configuration import ConfigurationStore
 from tests.coordinator.cluster import run_cluster
+from tests.coordinator.etcd.member_cluster import MemberCluster
 from tests.coordinator.restore.steps import back_up, open_operator, restore_cluster, stop_cluster
 from tests.coordinator.storage import test_packs
 from tests.coordinator.storage.test_packs import use_small_packs  # noqa: F401
@@ -147,21 +150,92 @@ async def test_etcd_read_errors_name_the_file(tmp_path, inject_read_error, monke
             storage.read_data()
 
 
-@pytest.mark.xfail(
-    reason="unreadable_file_blocks_start: an unreadable member state may be intact",
-    raises=AssertionError,
-    strict=True,
-)
-async def test_replica_with_an_unreadable_member_state_rejoins(tmp_path, inject_read_error, caplog):
+@pytest.fixture
+def inject_member_error(monkeypatch, inject_read_error):
+    """Return a function that fails the reads of `state`, `state-extension` or `wal` of a member."""
+    read_summary = wal.LogReader.read_summary
+
+    def read_or_fail(reader):
+        with contextlib.suppress(FileNotFoundError):
+            (reader._wal_directory.parent / "injected-error").read_bytes()
+        return read_summary(reader)
+
+    def inject_error(data_directory, name, error_number=errno.EIO):
+        path = data_directory / "etcd" / "current" / name
+        if name == "wal":
+            (path := path.with_name("data") / "member" / "injected-error").touch()
+        inject_read_error(path, error_number)
+
+    monkeypatch.setattr(wal.LogReader, "read_summary", read_or_fail)
+    monkeypatch.setattr(admission, "UNREADABLE_DATA_TIMEOUT", 0.2)
+    return inject_error
+
+
+@pytest.mark.parametrize("name", ["state", "state-extension", "wal"])
+async def test_replica_with_an_unreadable_member_state_rejoins(tmp_path, inject_member_error, name):
     async with run_cluster(tmp_path, {"a": 1}, 3) as cluster:
+        await cluster.run_round(0, "a")
         await cluster.stop_replicas(0)
-        inject_read_error(path := cluster.get_data_directory(0) / "etcd" / "current" / "state")
-        caplog.set_level("INFO")
-        start = asyncio.create_task(cluster.start_replicas(0))
-        await wait_until(lambda: start.done() or str(path) in caplog.text)
-        await asyncio.wait([start], timeout=10)
-        assert not start.cancel()
-        start.result()
+        inject_member_error(cluster.get_data_directory(0), name)
+        await cluster.start_replicas(0)
+        assert (cluster.get_data_directory(0) / "etcd" / "discarded" / "data").exists()
+        await cluster.stop_replicas(1)
+        assert (await cluster.run_round(1, "a")).version == 2
+
+
+@pytest.mark.parametrize("case", ["no leader", "EACCES", "before the timeout", "no readable id"])
+async def test_unreadable_member_keeps_its_data_and_sends_no_status(
+    tmp_path, inject_member_error, monkeypatch, case
+):
+    if case == "before the timeout":
+        monkeypatch.setattr(admission, "UNREADABLE_DATA_TIMEOUT", 3600.0)
+    names = ["state", "wal"] if case == "no readable id" else ["wal"]
+    indices = [0, 1, 2] if case == "no leader" else [0]
+    async with MemberCluster(tmp_path, 3) as cluster:
+        await cluster.stop_members(*indices)
+        directory = cluster.configs[0].data_directory
+        for name in names:
+            inject_member_error(directory, name, errno.EACCES if case == "EACCES" else errno.EIO)
+        cluster.start_members(*indices)
+        await wait_until(lambda: str(directory) in cluster.members[0].waiting_reason)
+        await asyncio.sleep(3)
+        with pytest.raises(OSError, match=re.escape(str(directory))):
+            await cluster.members[0].read_status()
+        assert not (directory / "etcd" / "discarded").exists()
+
+
+REAL_HISTORY = {"cluster_id": 1, "history_id": "real", "cluster_token": "random"}
+
+
+@pytest.mark.parametrize(
+    ("own_fields", "peer_fields", "is_replaced"),
+    [
+        ({"history_id": "real"}, REAL_HISTORY, True),
+        ({"history_id": "real"}, {"cluster_id": 1}, False),
+        ({"history_id": "real"}, {"epoch": 1}, False),
+        ({"epoch": 1}, {"epoch": 1}, True),
+        ({"epoch": 1}, {"epoch": 2}, False),
+        ({"epoch": 1}, {"epoch": 1, "replaced_term": EpochTerm(0, 2)}, False),
+        ({"cluster_id": 1}, REAL_HISTORY, True),
+        ({"cluster_id": 2}, REAL_HISTORY, False),
+        ({"cluster_id": 1}, REAL_HISTORY | {"cluster_token": DEFAULT_CLUSTER_TOKEN}, False),
+        ({"cluster_id": 1}, REAL_HISTORY | {"cluster_token": None}, False),
+        ({"cluster_id": 1}, {"cluster_id": 1, "epoch": 1}, True),
+        pytest.param(
+            {},
+            REAL_HISTORY,
+            True,
+            marks=pytest.mark.xfail(
+                reason="unreadable_file_blocks_start: data without an id may be of another history",
+                raises=AssertionError,
+                strict=True,
+            ),
+        ),
+    ],
+)
+def test_only_its_own_cluster_replaces_unreadable_data(own_fields, peer_fields, is_replaced):
+    own, peer = MemberStatus(**own_fields), MemberStatus(**peer_fields)
+    assert can_replace_unreadable_data(own, peer, [peer]) == is_replaced
 
 
 @pytest.mark.parametrize("is_restored", [False, True])

@@ -60,6 +60,17 @@ def iter_damaged_disks(world: World) -> Iterator[Step]:
             yield from _replace_disk(world, index, disk, "lost", f"{index} is damaged")
 
 
+def iter_unreadable_disks(world: World) -> Iterator[Step]:
+    """The replica is silent, so the others may halt if they have no leader."""
+    for index, replica in enumerate(world.replicas):
+        for part in ("state", "log") if replica.disk.log else ():
+            disk = replica.disk._replace(unreadable_part=part)
+            description = f"{index} cannot read its {part}"
+            yield from _replace_disk(
+                world._replace(may_halt=True), index, disk, "lost", description
+            )
+
+
 def iter_rollbacks(world: World) -> Iterator[Step]:
     for index, replica in enumerate(world.replicas):
         for disk in sorted(replica.earlier_disks, key=repr):
@@ -146,7 +157,9 @@ def iter_restores(world: World, discard_later_data: bool = False) -> Iterator[St
     for index in world.list_members():
         replica = world.replicas[index]
         configuration = world.get_configuration(replica.disk.sequence)
-        if not restore_rule.can_found_restore(str(index), configuration):
+        if replica.disk.unreadable_part or not restore_rule.can_found_restore(
+            str(index), configuration
+        ):
             continue
         own = replica.disk.list_versions() if replica.disk.is_usable else None
         options = {"a backup" + ", discarding later data" * discard_later_data: backup}
@@ -179,6 +192,7 @@ FAULT_KINDS: dict[str, Callable[[World], Iterator[Step]]] = {
 }
 KINDS_WITHOUT_RESTORES = [kind for kind in FAULT_KINDS if "restore" not in kind]
 SCENARIO_KINDS: dict[str, Callable[[World], Iterator[Step]]] = {
+    "unreadable disk": iter_unreadable_disks,
     "two empty disks": iter_two_empty_disks,
     "restore beside empty disks": iter_restores_beside_empty_disks,
     "snapshot and crash": iter_snapshots,

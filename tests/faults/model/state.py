@@ -51,6 +51,8 @@ class Disk(NamedTuple):
     """The WAL is readable, but etcd crashes on the database."""
     sequence: int = 0
     """The index of the saved configuration in `World.phases`."""
+    unreadable_part: Literal["state", "log"] | None = None
+    """What fails with EIO. The replica then sends no status."""
 
     @property
     def position(self) -> LogPosition:
@@ -58,13 +60,19 @@ class Disk(NamedTuple):
 
     @property
     def is_usable(self) -> bool:
-        return bool(self.log) and not self.is_damaged and not self.state.is_joining
+        is_intact = not (self.is_damaged or self.unreadable_part)
+        return bool(self.log) and is_intact and not self.state.is_joining
 
     def list_versions(self) -> frozenset[Entry]:
         return self.restored_versions | {entry for entry in self.log if entry.is_version}
 
     def read_data(self) -> MemberData:
         """Return what `MemberStorage.read_data` would. The commit index lags as far as it can."""
+        if self.unreadable_part == "log":
+            return MemberData(self.state, is_damaged=True)
+        if self.unreadable_part == "state":
+            log = self._replace(unreadable_part=None).read_data().log
+            return MemberData(MemberState(), log, is_damaged=True)
         if not self.log:
             return MemberData(self.state)
         change = next((entry for entry in self.log[::-1] if entry.is_version), self.log[0])

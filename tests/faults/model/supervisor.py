@@ -52,7 +52,7 @@ class Supervisors:
         connected, partitioned = (
             tuple(
                 None
-                if each.is_dead
+                if each.is_dead or each.disk.unreadable_part
                 else self._describe_member(
                     each.disk,
                     each.failures,
@@ -72,6 +72,9 @@ class Supervisors:
                 result = world.replace_replicas({index: replica._replace(followed_status=None)})
                 yield Step(f"{index} times out", result, is_recovery=True)
                 yield from _iter_rejoins(result, index, status, is_recovery=True)
+            elif replica.disk.unreadable_part:
+                for target in _list_unreadable_targets(index, replica, connected, configuration):
+                    yield from _iter_rejoins(world, index, target, is_recovery=True)
             elif replica.is_admitted:
                 result = world.replace_replicas({index: replica._replace(is_admitted=False)})
                 yield Step(f"{index} starts", _start_etcd(result, index), is_recovery=True)
@@ -165,6 +168,33 @@ def _list_decisions(
                     None if isinstance(decision, decisions.Wait) else decision, not results
                 )
     return results
+
+
+def _list_unreadable_targets(
+    index: int, replica: Replica, statuses: Statuses, configuration: Configuration
+) -> list[MemberStatus]:
+    """Return the peers that may replace the unreadable data of `replica`, for any answers."""
+
+    def add_ids(status: MemberStatus) -> MemberStatus:
+        history_id = None if status.epoch else "history"
+        return msgspec.structs.replace(
+            status, cluster_id=status.epoch + 1, history_id=history_id, cluster_token=history_id
+        )
+
+    own = _describe_member(replica.disk, replica.failures, False, False)
+    identified = msgspec.structs.replace(own, cluster_id=replica.disk.state.epoch + 1)
+    if replica.disk.unreadable_part == "log":
+        identified = msgspec.structs.replace(add_ids(own), cluster_id=0)
+    names, targets = [name for name in configuration.names if statuses[int(name)]], {}
+    for count in range(1, len(names) + 1):
+        for answering in combinations(names, count):
+            answers = {name: statuses[int(name)] for name in answering}
+            decision = _decide_start(str(index), {**answers, str(index): own}, configuration)
+            if isinstance(decision, Follow) and decisions.can_replace_unreadable_data(
+                identified, add_ids(decision.peer_status), [*map(add_ids, answers.values())]
+            ):
+                targets[decision.peer_status] = None
+    return list(targets)
 
 
 def _apply_decision(

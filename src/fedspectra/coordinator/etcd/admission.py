@@ -17,6 +17,7 @@ from fedspectra.coordinator.etcd.decisions import (
     Resume,
     Unblock,
     Wait,
+    can_replace_unreadable_data,
     decide_rejoin,
     decide_start,
     describe_foreign_data,
@@ -46,6 +47,7 @@ from fedspectra.coordinator.etcd.wal import list_voter_counts
 from fedspectra.coordinator.markers import has_start_record
 from fedspectra.protocol.errors import ConfigurationError
 from fedspectra.protocol.kit import KIT_FILE
+from fedspectra.system.files import is_media_error
 
 logger = logging.getLogger(__name__)
 
@@ -58,6 +60,8 @@ BLOCKED_TIMEOUT = 2.0
 It grows with each failed run of etcd, so that slow machines cannot stop each other forever."""
 DAMAGE_RETRY_INTERVAL = 15.0
 """How long etcd's reports of damage keep a member stopped. Their cause may have been temporary."""
+UNREADABLE_DATA_TIMEOUT = 15.0
+"""How long every read of the member's data must fail with EIO before a rejoin may replace it."""
 _BLOCKED_REASON = "waiting for the voting replicas to elect a leader"
 _RETAINED_ENTRY_COUNT = 5000
 """etcd sends its database to a follower that lags by more entries."""
@@ -78,6 +82,7 @@ class MemberAdmission:
         self._storage = storage
         self._peers = peers
         self._checked_data: MemberData | None = None
+        self._unreadable_since: float | None = None
         self._silence_deadline = time.monotonic() + SILENT_REPLICA_TIMEOUT
         self._unblocked_at = self._exited_at = time.monotonic()
         self._unresponsive_names: set[str] = set()
@@ -105,7 +110,15 @@ class MemberAdmission:
     async def _prepare_start(self) -> list[str]:
         if time.monotonic() - self._exited_at > DAMAGE_RETRY_INTERVAL:
             self.failures = self.failures._replace(damage_report_count=0)
-        data = await asyncio.to_thread(self._storage.read_data)
+        unreadable_since, self._unreadable_since = self._unreadable_since, None
+        try:
+            data = await asyncio.to_thread(self._storage.read_data)
+        except OSError as error:
+            if is_media_error(error):
+                self._unreadable_since = unreadable_since or time.monotonic()
+                if time.monotonic() - self._unreadable_since >= UNREADABLE_DATA_TIMEOUT:
+                    return await self._replace_unreadable_data(error)
+            raise
         self.is_founder = data.state.is_founder
         decision, statuses = await self._decide_start(data)
         if (state := complete_restored_state(data, statuses.values())) != data.state:
@@ -158,6 +171,24 @@ class MemberAdmission:
                 if (owner := data.state.replica_name) and self._storage.is_foreign(data.state):
                     reason = f"{describe_foreign_data(owner)}; {reason}"
                 raise EtcdUnavailableError(reason)
+
+    async def _replace_unreadable_data(self, error: OSError) -> list[str]:
+        """Rejoin the running cluster that the data belongs to, or else raise the read's `error`.
+
+        Until the data is replaced, the member sends no status, so no peer counts it as empty.
+        """
+        data = await asyncio.to_thread(self._storage.read_partial_data)
+        decision, statuses = await self._decide_start(data)
+        own_status = describe_member(data, self.failures, is_active=False, has_leader=False)
+        if isinstance(decision, Follow) and can_replace_unreadable_data(
+            own_status, decision.peer_status, statuses.values()
+        ):
+            flags = await self._start_through_peer(decision, data)
+            logger.warning("the etcd data was replaced after a read error: %s", error)
+            self._unreadable_since = None
+            return flags
+        self._unresponsive_names.clear()
+        raise error
 
     async def _decide_start(
         self, data: MemberData, expected_names: Collection[str] | None = None

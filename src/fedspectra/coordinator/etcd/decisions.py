@@ -3,7 +3,7 @@
 `admission` applies these decisions to processes and disks, and the tests to a model of them.
 """
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass
 
 import msgspec
@@ -18,6 +18,7 @@ from fedspectra.coordinator.etcd.restore_rule import (
 )
 from fedspectra.coordinator.etcd.start_rule import (
     BOOTSTRAP_TERM,
+    DEFAULT_CLUSTER_TOKEN,
     can_bootstrap,
     can_start,
     find_blocking_sets,
@@ -100,6 +101,24 @@ def decide_start(
             "directory; if that is lost, the consortium needs `fedspectra restore`"
         )
     return decision
+
+
+def can_replace_unreadable_data(
+    own: MemberStatus, target: MemberStatus, peer_statuses: Collection[MemberStatus]
+) -> bool:
+    """Return whether a member may discard partly unreadable data for the cluster of `target`.
+
+    `own` describes the readable part, which must prove that the data is of that cluster. A write
+    without the member then shows that the others hold all that it has acknowledged.
+    """
+    if any(status.replaced_term for status in (own, *peer_statuses)):
+        return False
+    if own.epoch or own.history_id:
+        return (own.epoch, own.history_id) == (target.epoch, target.history_id)
+    # With the default token, every history of the same kits has the same cluster id.
+    tokens = {s.cluster_token for s in peer_statuses if s.cluster_id == target.cluster_id}
+    has_unique_id = bool(target.epoch or tokens - {None, DEFAULT_CLUSTER_TOKEN})
+    return has_unique_id and 0 != own.cluster_id == target.cluster_id
 
 
 def _is_other_history(own: MemberStatus, other: MemberStatus) -> bool:

@@ -5,7 +5,7 @@ import contextlib
 import os
 import shutil
 import time
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Iterator
 from pathlib import Path
 
 import msgspec
@@ -126,6 +126,15 @@ class MemberStorage:
             is_damaged = not state.is_joining and self.database_path.exists()
         return MemberData(state or MemberState(), log, is_damaged)
 
+    def read_partial_data(self) -> MemberData:
+        """Return the state and the log as damaged data, without whichever fails with EIO."""
+        state = log = None
+        with _suppress_media_errors():
+            state = self._read_recorded_state()
+        with _suppress_media_errors(), contextlib.suppress(DamagedLogError):
+            log = self._log_reader.read_summary()
+        return MemberData(state or MemberState(), log, is_damaged=True)
+
     def is_foreign(self, state: MemberState) -> bool:
         """Return whether `state` names another replica than the one that opened the directory."""
         return self._replica_name is not None and state.replica_name not in (
@@ -148,7 +157,10 @@ class MemberStorage:
     def _discard_data(self) -> None:
         """Leave the member without data. Data that was ever complete moves to `discarded/`."""
         current, discarded = self.data_directory.parent, self.directory / "discarded"
-        if self.read_state().is_joining:
+        is_joining = False
+        with _suppress_media_errors():
+            is_joining = self.read_state().is_joining
+        if is_joining:
             shutil.rmtree(current)
         elif current.exists():
             shutil.rmtree(discarded, ignore_errors=True)
@@ -164,6 +176,15 @@ class MemberStorage:
             raise ConfigurationError(
                 f"{self._state_path}: {error}. Run the fedspectra release that wrote it."
             ) from error
+
+
+@contextlib.contextmanager
+def _suppress_media_errors() -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        if not is_media_error(error):
+            raise
 
 
 def _write_fields(path: Path, fields: dict[str, object]) -> None:
