@@ -26,6 +26,5 @@
   (1.02 to 1.12) and 1.08 s after (1.04 to 1.08).
 - **Test.** `tests/coordinator/storage/test_guard_check.py`. Its seeded test flips each bit of each number in random histories. It found a gap in the
   first version of the fix: a decreased `mod_revision` of one of two guards that one transaction wrote.
-- **Open.** A bit that flips back between another replica's transaction and this replica's next one leaves no local evidence. Only a round trip
-  to a peer after every transaction would show it, and 0.1 and 0.2 offer only a digest of all keys for that. The expected failure is
-  `test_divergence_is_detected_after_the_flipped_bit_is_restored`. A replica that runs 0.1 or 0.2 keeps the bug.
+  `test_key_that_differs_between_two_listings_without_a_write_is_detected` has one case that fails without each call of `_check_retained_keys`.
+- **Open.** A replica that runs 0.1 or 0.2 keeps the bug, which is in its own code. A bit that flips back has [a fix of its own](bug-temporary-flip-loses-updates.md).

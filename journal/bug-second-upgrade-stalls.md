@@ -16,5 +16,6 @@
 - **Cause.** The removal pinned the replicas' keys, and the operator's kit delivers that configuration again. A pinned etcd member and one of 0.1
   refuse each other's certificates.
 - **Why it stays.** Release 0.1 accepts every replica certificate of the authority, and presents one. etcd has no revocation by key, so a member that accepted
-  0.1's would accept the removed replica's too.
+  0.1's would accept the removed replica's too. A list of revoked serial numbers would not help: the members of 0.1 still accept the removed
+  replica, and would pass its raft entries on.
 - **Test.** `tests/coordinator/etcd/test_known_limits.py::test_pinned_member_has_a_certificate_that_release_0_1_accepts`, expected to fail.

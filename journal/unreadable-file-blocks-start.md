@@ -12,6 +12,16 @@
 - **The opposite mistake.** After any failed read, such as EMFILE, a replica replaced the configuration in its kit's `revocations/`, even with an earlier one. It now retries.
 - **Cost.** A temporary EIO in `digest` or `configuration.json` has the effect of damage to that file.
 - **Tests.** `tests/coordinator/storage/test_unreadable_files.py`.
-- **Open,** an expected failure in `test_replica_with_an_unreadable_member_state_rejoins`. An unreadable `state`, `state-extension` or WAL
-  keeps that replica unready until the operator acts. No peer has a copy, a damaged member discards its log, and a failing controller returns EIO
-  for intact files, so they stay [unknown](unknown-is-not-empty.md). No fix was attempted. A blob without another copy also blocks the start.
+
+## The etcd state and the WAL
+
+- **Symptom.** An unreadable `state`, `state-extension` or WAL kept the replica unready beside healthy peers.
+- **Cause.** A failing controller returns EIO for intact files, so they count as [unknown](unknown-is-not-empty.md), and no rule ended that.
+- **Fix.** After 15 s of EIO, the member rejoins as a damaged one does, once the others have committed a write without it. The readable part must name
+  their cluster: the state by its epoch and history id, or the WAL by a cluster id from a random token. No restore may be pending. The member
+  sends no status until then, so no start without a leader counts it as empty.
+- **Search.** The model has the fault `unreadable disk`, for which it checks safety and not progress. SEARCHES
+- **Cost.** A longer temporary EIO causes a rejoin. The data stays in `etcd/discarded/`.
+- **Open,** an expected failure in `test_only_its_own_cluster_replaces_unreadable_data`. Without a readable id, the data could be the real history
+  beside peers that began a second one. That holds if both parts are unreadable, or the state is and no peer records a random token, as in a
+  cluster that 0.1 or 0.2 created. A blob without another copy also blocks the start.
