@@ -20,7 +20,8 @@
 - **Fix.** After 15 s of EIO, the member rejoins as a damaged one does, once the others have committed a write without it. The readable part must name
   their cluster: the state by its epoch and history id, or the WAL by a cluster id from a random token. No restore may be pending. The member
   sends no status until then, so no start without a leader counts it as empty.
-- **Search.** The model has the fault `unreadable disk`, for which it checks safety and not progress. SEARCHES
+- **Search.** The model has the fault `unreadable disk`, for which it checks safety and not progress. 33 searches of it with one other fault or change,
+  on 3 to 5 replicas, found no violation in 402,934 states. The model has one history, so only the tests cover the comparison of ids.
 - **Cost.** A longer temporary EIO causes a rejoin. The data stays in `etcd/discarded/`.
 - **Open,** an expected failure in `test_only_its_own_cluster_replaces_unreadable_data`. Without a readable id, the data could be the real history
   beside peers that began a second one. That holds if both parts are unreadable, or the state is and no peer records a random token, as in a
