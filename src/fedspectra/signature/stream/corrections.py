@@ -7,7 +7,7 @@ from itertools import chain
 import numpy as np
 from msgspec.structs import replace
 
-from fedspectra.arrays import Float64Array
+from fedspectra.arrays import BoolArray, Float64Array
 from fedspectra.graph.version import Graph
 from fedspectra.protocol.evidence import (
     MAX_CORRECTION_COUNT,
@@ -35,6 +35,8 @@ _SHIFT_MARGIN = 6 * SLOT_SECONDS
 """The error of the onset and the end of a time shift."""
 _MIN_USUAL_LEVEL = 0.9
 """A period with this share of the calendar's rows counts as complete."""
+_MAX_CLOSED_LEVEL, _CLOSED_RADIUS = 0.05, 2
+"""A slot is closed if one within this radius has under this share of the calendar's peak."""
 _MAX_DEVIATION = 6.0
 _RUN_SLOT_COUNT = 4
 _HEALTHY_DEVIATION = 0.3
@@ -80,6 +82,7 @@ def measure_corrections(
     plan = ReadPlan.create(graph, 0, graph.row_count)
     if (history := RowReader(plan, graph).read_history(graph, 0, graph.row_count)) is None:
         return ()
+    has_rows = np.bincount(history.rows.slot_indices, minlength=history.rows.slots.count) > 0
     corrections = []
     for incident in list_correctable_incidents(incidents, window_start):
         start, end = incident.started_at, incident.ended_at
@@ -96,8 +99,9 @@ def measure_corrections(
             *chain(*_MEASURED_NAMES.values()),
             *(SLICE_GROUPS if is_silent_drop(incident) else ()),
         ]
+        is_closed = _find_closed_slots(history.rows, state.profile.calendar)
         share = _estimate_remaining_share(
-            incident, deviations[is_affected], names, plan.is_date_only
+            incident, deviations[is_affected & (has_rows | ~is_closed)], names, plan.is_date_only
         )
         if is_silent_drop(incident):
             is_healthy = find_healthy_slots(summaries["start"], summaries["end"], incidents)
@@ -113,7 +117,9 @@ def measure_corrections(
                 history.rows, state.profile.calendar, start, end
             )
             share = max(share, missing_share / max(incident.rate, 0.01))
-        if "clock_offset" in incident.evidence and _has_empty_time(history.rows.times, start, end):
+        if "clock_offset" in incident.evidence and _has_empty_time(
+            history.rows, is_closed, start, end
+        ):
             share = 1.0
         if share <= MAX_REMAINING_SHARE:
             corrections.append(Correction(start, end, round(share, 2)))
@@ -178,13 +184,23 @@ def _estimate_remaining_share(
     return float(max(shares, default=not len(deviations)))
 
 
-def _has_empty_time(times: Float64Array, start: float, end: float) -> bool:
-    """Return whether the sorted `times` leave a slot empty in or near the period `start` to `end`.
+def _find_closed_slots(rows: Rows, calendar: Calendar | None) -> BoolArray:
+    """Return whether each slot of `rows` is in the closed hours of `calendar`."""
+    if calendar is None:
+        return np.zeros(rows.slots.count, np.bool_)
+    usual_counts = calendar.select_neighbor_counts(rows.slots.edges, _CLOSED_RADIUS).min(axis=1)
+    is_closed: BoolArray = usual_counts < _MAX_CLOSED_LEVEL * calendar.cycles.max()
+    return is_closed
 
-    Shifted rows are missing from their true time. A bank that is that quiet shows no correction.
+
+def _has_empty_time(rows: Rows, is_closed: BoolArray, start: float, end: float) -> bool:
+    """Return whether `rows` leave a slot's time empty in or near the period `start` to `end`.
+
+    Shifted rows are missing from their true time. The slots of `is_closed` do not count. A bank
+    that is that quiet in the others shows no correction.
     """
+    times, edges = rows.times, rows.slots.edges
     start, end = start - _SHIFT_MARGIN, min(end + _SHIFT_MARGIN, times[-1])
-    inner = times[(times > start) & (times < end)]
-    return bool(
-        start >= end or np.diff(inner, prepend=start, append=end).max() >= 0.9 * SLOT_SECONDS
-    )
+    times = np.concatenate([[start], times[(times > start) & (times < end)], [end]])
+    closed_seconds = np.interp(times, edges, np.append(0, np.cumsum(np.diff(edges) * is_closed)))
+    return bool(start >= end or np.diff(times - closed_seconds).max() >= 0.9 * SLOT_SECONDS)
