@@ -18,4 +18,14 @@
 **One week was too little.** A model testing this fix found `detector17/saturday_batch_flagged` and `single_working_saturday`: one batch or one exceptional
 Saturday became a working day, and the next Saturday was flagged. Raising a day now needs two weeks. So with 9 days of history, the faults are missed as
 before, which 17 expected failures show. The tests are `test_returns_of_every_saturday_are_no_incident` and `test_usual_saturday_is_no_drop`.
-Leads from the simulator, not followed: a working Saturday that closes early, a Saturday batch whose rate halves, and Friday's routine on a Saturday.
+
+**Unusual Saturdays.** A model fixing the detector reproduced three leads of that tester in the simulator. Each healthy case has exactly the rows of a fault,
+so passing it would again miss that fault. Each is a strict xfail.
+
+| Case | Incident | Same rows as | Test |
+|---|---|---|---|
+| Saturday closes at 12:00 instead of 18:00 | `drop` on Monday, for 3 parts, as after such a Wednesday | Lost exports | `test_saturday_that_closes_early_is_no_drop` |
+| A Saturday batch of 5 hours halves its rate after 3 | `drop`, as on a Wednesday | A random drop of 50% | `test_saturday_batch_whose_rate_halves_is_no_drop` |
+| Friday's returns run again on Saturday | `swapped`, for 12 parts | A swap of one hour | `test_returns_of_friday_on_a_saturday_are_no_incident` |
+
+Returns that run on Saturday instead of Friday [now pass](bug-postponed-routine-flagged.md).

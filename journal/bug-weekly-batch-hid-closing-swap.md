@@ -8,5 +8,4 @@
 - **Cost.** 48 values per statistic instead of one. A routine that moves from the opening to the closing time is now evidence. A weekly routine still widens
   the error at its time of day on every day, because a holiday can move it to another one.
 - **Test.** `test_weekly_batch_at_the_opening_does_not_hide_a_swap_before_the_closing_time`.
-- **Open,** `detector17/weekly_routine_moves_to_opening`, from a model testing this fix: weekly returns that move to the next opening flag 15 to 16 of 24 parts.
-  The fix stays, since the old bug hid faults on every day. The expected failure is in `test_weekly_routine_moves_to_opening.py`.
+- **Regression.** [A postponed routine was flagged](bug-postponed-routine-flagged.md).

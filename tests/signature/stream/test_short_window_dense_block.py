@@ -2,7 +2,6 @@
 
 import pytest
 
-from tests.signature.stream.test_clock_limits import mark_open_bug
 from tests.signature.stream.test_working_days import (
     WEEKDAYS,
     create_scheduled_feed,
@@ -10,10 +9,7 @@ from tests.signature.stream.test_working_days import (
 )
 
 
-@pytest.mark.parametrize(
-    "history_days",
-    [pytest.param(4, marks=mark_open_bug("The panel's rows per slot include closed hours")), 8],
-)
+@pytest.mark.parametrize("history_days", [4, 8])
 def test_monday_is_no_dense_block(history_days):
     feed = create_scheduled_feed(
         (WEEKDAYS, 0, 0, 3, 12), history_days, seed=4, step_count=1224, rows_per_slot=60

@@ -50,15 +50,18 @@ def add_boundary_variance(
     is_boundary: BoolArray,
     is_margin: BoolArray,
     errors: float | tuple[float, ...],
+    min_errors: Float64Array | float = 0.0,
 ) -> Moments:
     """Return `moments` with the largest nearby one of `errors` as an extra error of the rate.
 
     It applies to the slots between `edges` that `is_boundary` or `is_margin` selects. `errors` is
-    the result of `fit_boundary_errors`, or one value for all half hours.
+    the result of `fit_boundary_errors`, or one value for all half hours. A boundary slot has at
+    least its one of `min_errors`.
     """
     bins = ((edges[:-1] + edges[1:]) / 2 // _BIN_SECONDS).astype(np.intp)
     offsets = np.arange(-_BOUNDARY_RADIUS, _BOUNDARY_RADIUS + 1)
     nearby = np.broadcast_to(errors, _BIN_COUNT)[(bins[:, None] + offsets) % _BIN_COUNT]
     is_used = is_boundary[:, None] | is_margin[:, None] & (np.abs(offsets) <= _MARGIN_RADIUS)
-    total_errors = (nearby * is_used).max(axis=1) * moments.exposure
+    rate_errors = np.maximum((nearby * is_used).max(axis=1), is_boundary * min_errors)
+    total_errors = rate_errors * moments.exposure
     return moments._replace(variance=moments.variance + total_errors**2)

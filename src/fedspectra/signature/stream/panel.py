@@ -26,6 +26,8 @@ _MIN_ROW_COUNT = 30
 _MIN_ROWS_PER_SLOT = 0.02
 _MAX_REVERSE_SHARE = 0.15
 _MIN_CHANCE_SHARE = 0.2
+_MAX_RATE_RATIO = 1.5
+"""The largest ratio of the rows per slot of the `RowIndex` to those of the panel."""
 _TABLE_SIZE = 4 * _MAX_SLICE_COUNT
 
 
@@ -44,10 +46,13 @@ class Panel(msgspec.Struct, frozen=True):
     rows_per_slot: float
 
     @classmethod
-    def fit(cls, history: Rows, is_healthy: BoolArray) -> tuple[Self, Float64Array]:
+    def fit(
+        cls, history: Rows, is_healthy: BoolArray, index_rows_per_slot: float
+    ) -> tuple[Self, Float64Array]:
         """Select the slices from the rows of `history` that `is_healthy` selects.
 
-        Return the panel, and each slice's `_estimate_rate_factors`.
+        Return the panel, and each slice's `_estimate_rate_factors`. `index_rows_per_slot` sets the
+        rows among which partners are counted. It omits closed hours at either end of `history`.
         """
         used_rows = np.flatnonzero(is_healthy & history.is_routine)
         min_count = max(_MIN_ROW_COUNT, _MIN_ROWS_PER_SLOT * history.slots.count)
@@ -77,7 +82,9 @@ class Panel(msgspec.Struct, frozen=True):
         older_slices = _find_slices(*table, all_keys[older_rows].ravel())
         older_counts = np.bincount(older_slices + 1, minlength=len(selected) + 1)[1:]
         shares = np.append(np.minimum(counts[selected], 6 * older_counts) / (len(used_rows) + 1), 0)
-        rows_per_slot = len(history.times) / history.slots.count
+        rows_per_slot = max(
+            len(history.times) / history.slots.count, index_rows_per_slot / _MAX_RATE_RATIO
+        )
         panel = cls(*table, groups[selected], shares, np.append(is_one_way, False), rows_per_slot)
         return panel, factors[selected]
 

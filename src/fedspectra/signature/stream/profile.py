@@ -30,6 +30,8 @@ from fedspectra.signature.stream.id_gaps import IdSequence
 from fedspectra.signature.stream.moments import Moments
 from fedspectra.signature.stream.novelty import NoveltyModel
 from fedspectra.signature.stream.panel import CHANNELS, Panel, list_slice_keys
+from fedspectra.signature.stream.postponed_routines import Routines, find_split_times
+from fedspectra.signature.stream.reader import ReadPlan
 from fedspectra.signature.stream.roles import measure_roles
 from fedspectra.signature.stream.rows import Rows
 from fedspectra.signature.stream.sample import Sample
@@ -92,18 +94,18 @@ class Profile(msgspec.Struct, kw_only=True):
     boundary_errors: dict[str, float | tuple[float, ...]] = {}
     """Of `fit_boundary_errors`, by key of `measure_rows`, which sets them for a history.
     Empty without closed hours, and in a profile of release 0.2."""
+    routines: dict[str, Routines] = {}
+    """Likewise, for the keys that have a routine beside closed hours."""
 
     @classmethod
-    def fit(
-        cls, sample: Sample, history: Rows, is_healthy_slot: BoolArray, is_date_only: bool
-    ) -> Self:
+    def fit(cls, sample: Sample, history: Rows, is_healthy_slot: BoolArray, plan: ReadPlan) -> Self:
         """Fit every model to the slots of `history` that `is_healthy_slot` selects."""
         is_healthy = is_healthy_slot[history.slot_indices]
         counts = history.sum_by_slot(history.is_routine)
         median_row_count = float(np.median(counts))
-        calendar = None if is_date_only else Calendar.fit(history, is_healthy_slot)
+        calendar = None if plan.is_date_only else Calendar.fit(history, is_healthy_slot)
         _, exposure = _measure_exposure(history, calendar, median_row_count, create_volume_state())
-        panel, rate_factors = Panel.fit(history, is_healthy)
+        panel, rate_factors = Panel.fit(history, is_healthy, plan.rows_per_slot)
         presence = find_presence(history, panel, panel.find_slices(list_slice_keys(history)))
         novelty = NoveltyModel.fit(history, is_healthy)
         directions = count_directions(history, novelty.split_strata(history)[0])
@@ -115,7 +117,7 @@ class Profile(msgspec.Struct, kw_only=True):
         silence.rates[:] *= rate_factors
         # A channel's share varies with the hour. With dates only, the history's slots have equal
         # row counts, which also hides the short runs of quiet hours.
-        silence.rates[np.isin(panel.groups, CHANNELS)] /= 12 if is_date_only else 3
+        silence.rates[np.isin(panel.groups, CHANNELS)] /= 12 if plan.is_date_only else 3
         return cls(
             ceilings=fit_ceilings(history),
             novelty=novelty,
@@ -131,7 +133,7 @@ class Profile(msgspec.Struct, kw_only=True):
             thinning=Thinning(),
             lacks_direction=lacks_direction(history),
             closed_hours=(
-                ClosedHours() if is_date_only else ClosedHours.fit(history, is_healthy_slot)
+                ClosedHours() if plan.is_date_only else ClosedHours.fit(history, is_healthy_slot)
             ),
         )
 
@@ -193,21 +195,9 @@ class Profile(msgspec.Struct, kw_only=True):
                 error_factors = compute_surge_factors(rows, self.amount_quantiles, min_counts)
             moments["scaled_amounts"] = add_surge_variance(amounts, surges, error_factors)
         if is_history and is_boundary.any():
-            self.boundary_errors = {
-                key: fit_boundary_errors(values, rows.slots.edges, is_boundary, is_healthy)
-                for key, values in moments.items()
-                if key.startswith(_BOUNDARY_SENSITIVE_NAMES)
-            }
+            self._fit_boundaries(moments, rows.slots.edges, is_boundary, is_healthy, counts)
         if self.boundary_errors:
-            is_margin = find_margin_slots(self.calendar, rows.slots.edges)
-            for key in self.boundary_errors.keys() & moments.keys():
-                moments[key] = add_boundary_variance(
-                    moments[key],
-                    rows.slots.edges,
-                    is_boundary,
-                    is_margin,
-                    self.boundary_errors[key],
-                )
+            moments |= self._add_boundary_variances(moments, rows.slots.edges, is_boundary)
         return moments | {
             key: add_surge_variance(values, surges)
             for key, values in moments.items()
@@ -243,6 +233,38 @@ class Profile(msgspec.Struct, kw_only=True):
         """Return a profile whose runs and levels `measure_rows` of this one does not change."""
         fitted = (self.novelty, self.calendar, self.panel)
         return copy.deepcopy(self, {id(each): each for each in fitted})
+
+    def _fit_boundaries(
+        self,
+        moments: dict[str, Moments],
+        edges: Float64Array,
+        is_boundary: BoolArray,
+        is_healthy: BoolArray,
+        row_counts: Float64Array,
+    ) -> None:
+        """Set `boundary_errors` and `routines` from the `moments` of a history's slots."""
+        is_nearby = is_boundary | find_margin_slots(self.calendar, edges)
+        split_times = find_split_times(edges, is_boundary & (row_counts > 0))
+        for key, values in moments.items():
+            if key.startswith(_BOUNDARY_SENSITIVE_NAMES):
+                errors = fit_boundary_errors(values, edges, is_boundary, is_healthy)
+                self.boundary_errors[key] = errors
+                if routines := Routines.fit(values, edges, is_nearby, is_healthy, split_times):
+                    self.routines[key] = routines
+
+    def _add_boundary_variances(
+        self, moments: dict[str, Moments], edges: Float64Array, is_boundary: BoolArray
+    ) -> dict[str, Moments]:
+        """Return the `moments` that have `boundary_errors` with those, and advance `routines`."""
+        is_margin, results = find_margin_slots(self.calendar, edges), {}
+        for key in self.boundary_errors.keys() & moments.keys():
+            min_errors: Float64Array | float = 0.0
+            if routines := self.routines.get(key):
+                min_errors = routines.track_errors(moments[key], edges, is_boundary | is_margin)
+            results[key] = add_boundary_variance(
+                moments[key], edges, is_boundary, is_margin, self.boundary_errors[key], min_errors
+            )
+        return results
 
     def _predict_base_counts(self, edges: Float64Array, is_history: bool) -> Float64Array:
         """Return `predict_base_counts`, or the lowest counts until `boundary_errors` are fitted.

@@ -65,7 +65,7 @@ class MonitorState(msgspec.Struct, kw_only=True):
         sample, rows = history.sample, history.rows
         edges, end = rows.slots.edges, history.end
         is_healthy = find_healthy_slots(edges[:-1], edges[1:], incidents)
-        profile = Profile.fit(sample, rows, is_healthy, plan.is_date_only)
+        profile = Profile.fit(sample, rows, is_healthy, plan)
         profile.has_scheduled_rows = has_scheduled_rows(history, plan.rows_per_slot)
         profile.batch_hours = find_batch_hours(rows, is_healthy[rows.slot_indices])
         if any(each.is_accepted and each.kind == "duplicate" for each in incidents):
