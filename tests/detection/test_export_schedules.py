@@ -191,11 +191,37 @@ def test_lost_hourly_export_leaves_no_open_time_shift(seed):
     assert ("time_shift", True) not in list_incidents(seed, [HOUR], fault)
 
 
-@expect_failure("The time stands once most banks have closed, so a clock that is behind catches up")
 @pytest.mark.parametrize("seed", [13, 28])
 def test_lasting_shift_back_stays_flagged_through_the_evening(seed):
     fault = create_fault(-2 * HOUR, ONSET + DAY, 2 * DAY)
     assert list_incidents(seed, [HOUR], fault, has_nights=True) == [("time_shift", True)]
+
+
+@pytest.mark.parametrize(
+    ("period", "duration_hours"),
+    [
+        (300, 24),
+        (300, 39),
+        (300, 99),
+        (HOUR, 8),
+        pytest.param(300, 15, marks=expect_failure("Seed 17: a common night hides the correction")),
+        pytest.param(HOUR, 99, marks=expect_failure("Seed 26: the lag is not latched")),
+    ],
+)
+def test_shift_back_is_flagged_until_it_ends_by_day_or_night(period, duration_hours):
+    fault = create_fault(-2 * HOUR, duration=duration_hours * HOUR)
+    expected = [("time_shift", duration_hours == 99)]
+    for seed in range(30):
+        assert list_incidents(seed, [period], fault, has_nights=True) == expected, seed
+
+
+@expect_failure("Without an earlier opening time, no later one shows whether the lag has lasted")
+def test_shift_back_before_the_first_night_stays_flagged_through_the_evening():
+    feeds, fault = (
+        create_feeds((8, 22), (8, 17), (8, 17)),
+        create_fault(-2 * HOUR, START + HOUR, 9 * DAY),
+    )
+    assert run_feeds(feeds, Random(0), fault) == [("time_shift", True)]
 
 
 @pytest.mark.parametrize("shift_hours", [-2, 2, 5])

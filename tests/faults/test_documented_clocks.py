@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from fedspectra.detection.clocks import FeedClock, advance_time, align_clock, observe_feed
 from fedspectra.protocol.evidence import FeedStatus, Interval
-from tests.detection.test_export_schedules import DAY, START, create_holiday_feeds
+from tests.detection.test_export_schedules import DAY, ONSET, START, Feed, create_holiday_feeds
 from tests.faults.checker.detector.clocks import Clock, list_counted_times
 
 JUMPS = (-86_400, -7200, -3600, -1800, 1800, 3600, 7200, 36_000)
@@ -127,3 +127,30 @@ def test_time_and_offsets_agree_after_a_holiday_or_a_wrong_date():
                 assert clock.absorbed_lead == model.absorbed_lead, seed
                 seen.add((clock.has_holiday_jump, clock.has_routine_jump))
     assert {(True, True), (True, False)} <= seen
+
+
+def test_latched_shifts_agree_for_lasting_corrected_and_changed_lags():
+    names = ("is_shifted", "is_shift_latched", "has_stable_lag", "opening_time", "offset")
+    latched_seeds, times = set(), {"start_time": None, "end_time": None}
+    for seed in range(60):
+        random, now, clock, model = Random(seed), 0, None, Clock(reported_at=0, delivered_at=0)
+        feed = Feed(random.choice([300, 1800, 3600]), 0, (8, 22))
+        change_time = ONSET + random.randrange(3 * DAY)
+        shifts = 0, random.choice([-3600, -7200, -18_000]), random.choice([0, 0, -10_800])
+        for time in range(START, START + 4 * DAY, 300):
+            shift = shifts[(time > ONSET) + (time > change_time)]
+            feed.create_export(time, random.choice([0] * 30 + [300, 1500]), shift)
+            has_delivered = feed.deliver_exports(time)
+            if not feed.status:
+                continue
+            template = Interval(token="", snapshot=1)
+            clock, _ = observe_feed(clock, feed.status, has_delivered, now, template)
+            model.observe_feed(msgspec.to_builtins(feed.status), has_delivered, now, times)
+            now = time - START if 7 + seed % 3 <= time / 3600 % 24 <= 17 else now
+            clock = align_clock(clock, now)
+            model.align_offset(now)
+            for name in names:
+                assert getattr(clock, name) == getattr(model, name), (seed, name)
+            if clock.is_shift_latched:
+                latched_seeds.add(seed)
+    assert len(latched_seeds) >= 20

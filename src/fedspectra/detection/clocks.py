@@ -22,6 +22,7 @@ _DAY_SECONDS, _MAX_DATE_ERROR = 86_400, 5400
 _PAUSE_COUNT, _SETTLED_PAUSE_COUNT = 5, 4
 _JITTER, _OFFSET_STEP = 900, 60
 _MIN_EARLY_DELIVERY_COUNT = 2
+_MIN_STABLE_SECONDS, _MAX_OPENING_ERROR = 7200, 1800
 _FAULTY, _HEALTHY = Score(2.0, rate=1.0), Score(-6.0)
 
 
@@ -85,6 +86,16 @@ class FeedClock(Message, frozen=True, kw_only=True, omit_defaults=True):
     """The last delivery was implausibly far ahead. `offset` follows only if the next one is too."""
     shift_counted_at: int | None = None
     """The time of the last report that began a shift, or counted as evidence of it."""
+    opening_time: int | None = None
+    """The bank's timestamp at the end of its last routine jump."""
+    jumped_at: int = 0
+    """While `is_shifted`: the time at which the shift began, or `jump` last changed."""
+    has_stable_lag: bool = False
+    """The shift equaled a negative `net_jump` at `_MIN_STABLE_SECONDS` or more after `jumped_at`,
+    and no later jump has changed it."""
+    is_shift_latched: bool = False
+    """Such a lag has vanished without a correction, as it does while the time stands. The clock
+    stays shifted by `net_jump`, and `offset` follows the feed."""
 
 
 def observe_feed(
@@ -137,6 +148,7 @@ def observe_feed(
             has_holiday_jump=is_holiday,
             net_jump=net_jump,
         )
+        clock = _compare_opening_time(clock, previous)
     period = median_low(clock.pauses) if len(clock.pauses) > 1 else INITIAL_PERIOD
     if clock.has_delivered:
         is_faulty = clock.is_shifted and not (clock.has_routine_jump or previous.has_routine_jump)
@@ -189,6 +201,26 @@ def observe_feed(
         weight=overdue / SLOT_SECONDS,
         scores={"feed_age": _FAULTY},
     )
+
+
+def _compare_opening_time(clock: FeedClock, previous: FeedClock) -> FeedClock:
+    """Return `clock`, whose `jump` differs from that of `previous`, with the opening it shows.
+
+    The time does not measure a common night. So a stable lag outlasts a night only if the
+    feed's first timestamp is as much earlier than its `opening_time`, modulo a day.
+    """
+    if clock.jump < MIN_NIGHT_SECONDS or previous.latest_time is None:
+        is_latched = clock.is_shift_latched and abs(clock.net_jump) <= _JITTER
+        return replace(clock, has_stable_lag=False, is_shift_latched=is_latched)
+    opening_time = previous.latest_time + clock.jump
+    if clock.has_stable_lag and clock.opening_time is not None:
+        error = opening_time - clock.opening_time - previous.net_jump
+        if (error + _MAX_OPENING_ERROR) % _DAY_SECONDS <= 2 * _MAX_OPENING_ERROR:
+            return replace(clock, net_jump=previous.net_jump)
+    clock = replace(clock, has_stable_lag=False)
+    if clock.is_shift_latched:
+        return replace(clock, is_shift_latched=False, has_routine_jump=True, net_jump=0)
+    return replace(clock, opening_time=opening_time) if clock.has_routine_jump else clock
 
 
 def advance_time(now: int, clocks: Iterable[FeedClock]) -> int:
@@ -341,6 +373,12 @@ def align_clock(clock: FeedClock, now: int) -> FeedClock:
     if clock.offset is None:
         return replace(clock, offset=clock.latest_time - now)
     shift = clock.latest_time - now - clock.offset
+    if clock.is_shift_latched:
+        if abs(clock.net_jump) <= _JITTER:
+            return _move_offset(clock, shift, shift)
+        if _is_lag_uncorrected(clock):
+            return _latch_shift(clock, shift)
+        clock = replace(clock, is_shift_latched=False)
     is_reopened = clock.is_shifted or clock.has_jumped or clock.has_passed_night
     shift_duration = now - (clock.shift_counted_at or 0)
     is_final = clock.is_shifted and not clock.has_jumped and shift_duration >= MIN_NIGHT_SECONDS
@@ -376,13 +414,15 @@ def align_clock(clock: FeedClock, now: int) -> FeedClock:
         # The parts of a backfill do not show the export period.
         counted_at = clock.shift_counted_at if clock.is_shifted else clock.reported_at
         return replace(
-            clock,
+            _track_stable_lag(clock, shift, now),
             is_shifted=True,
             last_shift=shift,
             interrupted_shift=interrupted_shift,
             pauses=earlier_pauses,
             shift_counted_at=counted_at,
         )
+    if _is_lag_uncorrected(clock):
+        return _latch_shift(clock, shift)
     if _is_implausible_lead(clock, shift) and not clock.has_unconfirmed_lead:
         return replace(clock, has_unconfirmed_lead=True)
     # A feed can be late for a while, but not early. Following jitter would let all offsets drift.
@@ -390,6 +430,33 @@ def align_clock(clock: FeedClock, now: int) -> FeedClock:
     if clock.jump >= MIN_SHIFT and not clock.has_routine_jump:
         clock = replace(clock, absorbed_shift=min(max(clock.absorbed_shift + step, 0), clock.jump))
     return _move_offset(clock, shift, step)
+
+
+def _track_stable_lag(clock: FeedClock, shift: int, now: int) -> FeedClock:
+    """Return `clock` with `jumped_at` and `has_stable_lag` after a delivery that is shifted."""
+    if clock.has_jumped or not clock.is_shifted:
+        return replace(clock, jumped_at=now)
+    is_stable = (
+        clock.opening_time is not None
+        and now - clock.jumped_at >= _MIN_STABLE_SECONDS
+        and clock.net_jump <= -MIN_SHIFT
+        and abs(shift - clock.net_jump) <= _JITTER
+    )
+    return replace(clock, has_stable_lag=clock.has_stable_lag or is_stable)
+
+
+def _is_lag_uncorrected(clock: FeedClock) -> bool:
+    """Return whether `clock` has a stable lag, and delivered no backlog or unreported jump."""
+    advances = clock.advances or (0,)
+    is_usual = clock.has_jumped or advances[-1] <= median_high(advances) + _JITTER
+    return clock.has_stable_lag and is_usual
+
+
+def _latch_shift(clock: FeedClock, shift: int) -> FeedClock:
+    """Return the shifted `clock` with the `offset` that turns `shift` into its `net_jump`."""
+    assert clock.offset is not None
+    offset = clock.offset + shift - clock.net_jump
+    return replace(clock, is_shift_latched=True, last_shift=clock.net_jump, offset=offset)
 
 
 def _move_offset(clock: FeedClock, shift: int, step: int) -> FeedClock:
@@ -406,6 +473,9 @@ def _move_offset(clock: FeedClock, shift: int, step: int) -> FeedClock:
         last_shift=0,
         interrupted_shift=0,
         has_unconfirmed_lead=False,
+        jumped_at=0,
+        has_stable_lag=False,
+        is_shift_latched=False,
         offset=clock.offset + step,
         lag=max(step - shift, 0),
         phase_lead=phase_lead,

@@ -33,6 +33,10 @@ class Clock:
     has_holiday_jump: bool = False
     is_waiting: bool = False
     shift_counted_at: int | None = None
+    opening_time: int | None = None
+    jumped_at: int = 0
+    has_stable_lag: bool = False
+    is_shift_latched: bool = False
 
     def observe_feed(
         self, feed: dict, has_delivered: bool, now: int, interval: dict
@@ -58,8 +62,10 @@ class Clock:
             )
             self.is_routine = is_night and (was_routine or not self.is_shifted)
             self.is_routine = self.is_routine or self.has_holiday_jump
+            earlier_net_jump = self.net_jump
             self.net_jump *= self.is_shifted and not was_routine
             self.net_jump += 0 if is_night else jump
+            self.compare_opening_time(jump, earlier_net_jump)
         earlier, later = (each.get("latest_time") for each in (self.previous_feed, feed))
         if None not in (earlier, later) and later > earlier:
             self.advances = [*self.advances, later - earlier][-5:]
@@ -107,6 +113,26 @@ class Clock:
             "end_time": end_time,
         }
 
+    def compare_opening_time(self, jump: int, earlier_net_jump: int) -> None:
+        closing_time = self.previous_feed.get("latest_time")
+        if jump < 14_400 or closing_time is None:
+            self.has_stable_lag = False
+            self.is_shift_latched &= abs(self.net_jump) <= 900
+            return
+        if self.has_stable_lag:
+            error = closing_time + jump - self.opening_time - earlier_net_jump
+            self.has_stable_lag = abs(error - 86_400 * round(error / 86_400)) <= 1800
+        if self.has_stable_lag:
+            self.net_jump = earlier_net_jump
+        elif self.is_shift_latched:
+            self.is_shift_latched, self.is_routine, self.net_jump = False, True, 0
+        elif self.is_routine:
+            self.opening_time = closing_time + jump
+
+    def latch_shift(self, shift: int) -> None:
+        self.is_shifted, self.is_shift_latched, self.last_shift = True, True, self.net_jump
+        self.offset += shift - self.net_jump
+
     def read_time(self) -> int | None:
         if None in (self.feed.get("latest_time"), self.offset):
             return None
@@ -140,6 +166,16 @@ class Clock:
             return
         shift, jump = self.feed["latest_time"] - now - self.offset, self.feed.get("clock_jump", 0)
         is_changed = jump != self.previous_feed.get("clock_jump", 0)
+        advances = self.advances or [0]
+        is_usual = is_changed or advances[-1] <= statistics.median_high(advances) + 900
+        is_uncorrected = self.has_stable_lag and is_usual
+        if self.is_shift_latched and abs(self.net_jump) <= 900:
+            self.move_offset(shift, shift)
+            return
+        if self.is_shift_latched and is_uncorrected:
+            self.latch_shift(shift)
+            return
+        self.is_shift_latched = False
         if self.is_shifted or is_changed or self.has_passed_night:
             is_held = self.is_shifted and not is_changed
             has_expired = is_held and now - self.shift_counted_at >= 14_400
@@ -210,6 +246,14 @@ class Clock:
         self.is_shifted = is_large or (is_near and (is_kept or is_new))
         if self.is_shifted:
             self.pauses = earlier_pauses
+            if is_changed or not was_shifted:
+                self.jumped_at = now
+            elif self.opening_time is not None and now - self.jumped_at >= 7200:
+                self.has_stable_lag |= self.net_jump <= -2700 and abs(shift - self.net_jump) <= 900
+            return
+        if is_uncorrected:
+            self.interrupted_shift = interrupted
+            self.latch_shift(shift)
             return
         self.interrupted_shift = 0
         is_far = len(self.pauses) >= 4 and shift > 86_400 + 2 * self.longest_pause
@@ -225,6 +269,7 @@ class Clock:
         jumps = {each.get("clock_jump", 0) for each in (self.previous_feed, self.feed)}
         is_continuous, earlier_phase = len(jumps) == 1 and not self.is_shifted, self.phase
         self.is_shifted, self.is_waiting, self.interrupted_shift = False, False, 0
+        self.jumped_at, self.has_stable_lag, self.is_shift_latched = 0, False, False
         self.offset, self.lag = self.offset + step, max(step - shift, 0)
         self.phase = min(max(self.phase + step, 0), sorted([0, 0, *self.advances])[-2])
         lead = self.absorbed_lead + step - max(self.phase - earlier_phase, 0)
