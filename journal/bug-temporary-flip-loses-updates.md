@@ -11,6 +11,8 @@ Predicted by a model fixing [the lasting flip](bug-running-flip-forks-history.md
   a nested transaction writes `comparison-mismatch`. After a write of that key, the view advances only if a majority confirms the member's digest.
   That is no exit, because intact members would also write it for a damaged operand. The check of the guards now covers `version`.
 - **The same mistake elsewhere.** A refresh reads the changed keys and the listing separately, and verified only the listing. The two must now agree.
+- **A regression.** The [replay of a raft log](bug-logged-change-is-not-restored.md) took a key's second comparison for its only one. It now keeps the first;
+  `tests/coordinator/restore/test_log_replay.py` fails otherwise.
 - **Rejected.** A round trip to a peer after every transaction, for which 0.1 and 0.2 offer only a digest of all keys.
 - **Limits.** The second field is compared only once the upgrade is complete. Until then, 0.1 and 0.2 write transactions without it, and a flip
   in it would be a new way for them to diverge. Not covered either: temporary damage that changes both fields and still decodes, and the

@@ -140,7 +140,8 @@ def _decode_transaction(log_index: int, transaction: bytes) -> LoggedTransaction
     for number, content in _iterate_fields(transaction):
         if number == _TRANSACTION_COMPARE:
             key = dict(_iterate_fields(content))[_COMPARE_KEY].decode()
-            operands[key] = decode_integer_fields(content).get(_COMPARE_MOD_REVISION, 0)
+            # A second comparison of `key` is the `Compare.equivalent` of the first.
+            operands.setdefault(key, decode_integer_fields(content).get(_COMPARE_MOD_REVISION, 0))
     writes = {key.decode(): value for key, value in _iterate_transaction_puts(transaction)}
     return LoggedTransaction(log_index, operands, writes)
 
