@@ -52,6 +52,8 @@ _WARNING_INTERVAL = 5.0
 _ENTRY_LOAD_TIMEOUT = 5.0
 """Without an incident index, the search for absent banks' entries continues after the start."""
 _ENTRY_CHECK_INTERVAL = 0.5
+_VERSION_FETCH_TIMEOUT = 1.5
+"""A replica is unready once its fetch of the latest version has failed after this many seconds."""
 _DISK_FAILURE_PERIOD = 5.0
 """A replica leaves the aggregation to others for this long after a failed write."""
 
@@ -82,6 +84,8 @@ class Replica:
         self.incidents = IncidentLog(config.data_directory / "incidents", self.chain, self.store)
         self._recovery = Recovery(self.store, self.metadata, self.chain, self.health)
         self._changes = ChangeFollower(config, self.member, self.metadata, self._recovery)
+        self._fetch_failure: str | None = None
+        """Why the chain has stayed behind the view for `_VERSION_FETCH_TIMEOUT`, if it has."""
         self._halt_reasons: asyncio.Queue[str] = asyncio.Queue()
 
     @property
@@ -98,7 +102,8 @@ class Replica:
         """Whether the replica may answer: it has caught up, and is in contact with a majority."""
         can_write = self.member.is_ready and not self.member.has_quota_alarm
         has_majority = self.health.has_majority and can_write
-        return self.is_caught_up and has_majority and not self.config.describe_exclusion()
+        is_current = self.is_caught_up and not self._fetch_failure
+        return is_current and has_majority and not self.config.describe_exclusion()
 
     def describe_unreadiness(self) -> str:
         """Return why `is_ready` is false."""
@@ -118,6 +123,8 @@ class Replica:
             return f"{self.config.name} has no contact with a majority"
         if self.chain.halt_reason:
             return f"{self.config.name} cannot start: {self.chain.halt_reason}"
+        if self._fetch_failure:
+            return f"{self.config.name} is catching up: {self._fetch_failure}"
         return f"{self.config.name} is catching up"
 
     async def run(self) -> None:
@@ -308,7 +315,8 @@ class Replica:
         has_space = not self._has_failing_disk()
         version = self.chain.versions[-1] if self.chain.versions else None
         is_withdrawn = self.load.slowness.cause or self.config.describe_exclusion()
-        return Heartbeat(self.is_caught_up and has_space and not is_withdrawn, version)
+        is_current = self.is_caught_up and not self._fetch_failure
+        return Heartbeat(is_current and has_space and not is_withdrawn, version)
 
     async def _initialize_cluster(self) -> None:
         if not self.metadata.is_initialized:
@@ -349,11 +357,24 @@ class Replica:
                 lambda: chain.extend_entries(index.version, index.last_versions),
             )
 
+    async def _advance_chain(self, started_at: float) -> None:
+        """Make one attempt. Uploads and reads wait for the chain, so their banks must fail over."""
+        try:
+            await self.chain.advance(self.state.head)
+        except UnavailableError as error:
+            if time.monotonic() - started_at > _VERSION_FETCH_TIMEOUT:
+                self._fetch_failure = str(error)
+            raise
+        except StorageError:  # No peer has the file either, and `status` must name that halt.
+            self._fetch_failure = None
+            raise
+        self._fetch_failure = None
+
     async def _follow_head(self) -> None:
         while True:
             self.driver.clock.observe_state(self.state)
             await _retry_until_done(
-                "loading a version", lambda: self.chain.advance(self.state.head)
+                "loading a version", partial(self._advance_chain, time.monotonic())
             )
             self.load.start_round()
             await self.metadata.changed.wait_until(
