@@ -1,7 +1,9 @@
-"""A replica that reaches its peers' etcd ports, but cannot exchange files with them."""
+"""A replica that reaches its peers' etcd ports, but not their HTTPS ports."""
 
 import asyncio
+from unittest.mock import AsyncMock
 
+from fedspectra.coordinator.etcd.gateway import EtcdUnavailableError
 from fedspectra.coordinator.storage.peers import PeerFiles
 from tests.coordinator.cluster import encode_update, run_cluster
 from tests.polling import wait_until
@@ -33,4 +35,16 @@ async def test_replica_that_cannot_fetch_the_latest_version_releases_its_banks(
 
         monkeypatch.setattr(PeerFiles, "_send_request", send_request)
         await wait_until(lambda: isolated.is_ready)
+        await wait_until(lambda: other.health.is_healthy(isolated.config.name))
+
+
+async def test_replica_whose_view_is_unconfirmed_stops_its_heartbeats(tmp_path, monkeypatch):
+    async with run_cluster(tmp_path, {"a": 1}, 3) as cluster:
+        isolated, other = cluster.replicas[0], cluster.replicas[1]
+        await wait_until(lambda: other.health.is_healthy(isolated.config.name))
+        with monkeypatch.context() as patches:
+            store, error = isolated.metadata, EtcdUnavailableError("no majority")
+            patches.setattr(store._guard_checker, "verify_writes", AsyncMock(return_value=False))
+            patches.setattr(store, "_confirm_revision", AsyncMock(side_effect=error))
+            await wait_until(lambda: not other.health.is_healthy(isolated.config.name))
         await wait_until(lambda: other.health.is_healthy(isolated.config.name))

@@ -329,6 +329,9 @@ class MetadataStore:
                         raise EtcdUnavailableError(str(self._damage))
                     with self._record_damage():
                         result = await self._gateway.transact(compare, [*operations, *reads], reads)
+                        # A repeated heartbeat would report a replica with a stuck view as healthy.
+                        if not compare:
+                            operations = _replace_puts_with_barrier(operations)
                         await self._apply_changes(result.revision, *result.ranges[-2:])
             except TimeoutError:
                 timeout = min(2 * timeout, _MAX_TIMEOUT)
@@ -481,6 +484,12 @@ async def read_past_heads(gateway: EtcdGateway) -> list[Head]:
             heads.append(_decode_head(items[0].value))
             items = (await gateway.read_range(_HEAD_KEY, revision=items[0].mod_revision - 1)).items
     return heads
+
+
+def _replace_puts_with_barrier(operations: Sequence[Operation]) -> Sequence[Operation]:
+    """Return `operations` with one write of `BARRIER_KEY` instead of their puts, if any."""
+    others = [each for each in operations if not isinstance(each, Put)]
+    return operations if len(others) == len(operations) else [Put(BARRIER_KEY, b""), *others]
 
 
 def _check_changes(
