@@ -136,7 +136,7 @@ def read_logged_changes(wal_directory: Path, log: LogSummary) -> LoggedChanges:
 
 
 def _decode_transaction(log_index: int, transaction: bytes) -> LoggedTransaction:
-    operands = {}
+    operands: dict[str, int] = {}
     for number, content in _iterate_fields(transaction):
         if number == _TRANSACTION_COMPARE:
             key = dict(_iterate_fields(content))[_COMPARE_KEY].decode()
