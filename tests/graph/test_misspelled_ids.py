@@ -1,7 +1,8 @@
 """Ids that are accounts only under another spelling."""
 
 import string
-from itertools import pairwise, product
+from contextlib import suppress
+from itertools import pairwise, permutations, product
 
 import numpy as np
 import polars as pl
@@ -371,3 +372,68 @@ def test_loose_matching_sets_aside_a_small_part_with_other_padding_in_a_later_in
         if index in (0, 199):
             graph = GraphStore(tmp_path / "store").ingest(source)
     assert (graph.node_count, graph.transfer_count) == (20, 199 * 20)
+
+
+def test_repeated_new_accounts_beside_a_few_lookalikes_are_read(tmp_path):
+    ids = create_padded_ids(1_500_000, 1000)
+    updates = ids.str.strip_chars_start("0").zip_with(ids <= "0000000050", ids)
+    graph = ingest_ids(tmp_path, [ids[:500], updates], ids[:100], account_updates=True)
+    assert graph.account_count == 1050
+
+
+def ingest_replacements(directory, **tables):
+    """Replace the file of each of `tables` with its ids, and return the graph and the problems."""
+    for table, ids in tables.items():
+        columns = {"account_id": ids} if table == "accounts" else {"src": ids, "dst": ids}
+        pl.DataFrame(columns).write_parquet(directory / f"{table}.parquet")
+    store = GraphStore(directory / "store")
+    paths = {table: directory / f"{table}.parquet" for table in ("accounts", "transfers")}
+    with suppress(InputError):  # An ingest without a new snapshot raises its first problem.
+        store.ingest(BankSource(**paths, settle_seconds=0))
+    return store.get_latest(), store.read_problems()
+
+
+@pytest.mark.parametrize("corrected_table", ["accounts", "transfers"])
+@pytest.mark.parametrize(
+    "patterns", [("{:08}", "{}"), ("{}", "{:08}"), ("AB{}", "ab{}"), ("30-{:06}-8", "30-{}-8")]
+)
+def test_accounts_that_respell_the_stored_ids_are_held(tmp_path, patterns, corrected_table):
+    ids, other_ids = ([each.format(number) for number in range(1000, 1100)] for each in patterns)
+    ingest_replacements(tmp_path, accounts=ids, transfers=ids)
+    graph, (problem,) = ingest_replacements(tmp_path, accounts=other_ids)
+    assert (problem.table, graph.node_count) == ("accounts", 100)
+    assert "another spelling" in problem.message
+
+    corrected_ids = ids if corrected_table == "accounts" else other_ids
+    graph, problems = ingest_replacements(tmp_path, **{corrected_table: corrected_ids})
+    assert (problems, graph.node_count) == ((), 100)
+
+
+def test_accounts_that_take_the_spelling_of_the_stored_transfers_are_read(tmp_path):
+    ids = create_padded_ids(1000, 1000)
+    accounts = ids.str.strip_chars_start("0").zip_with(ids <= "0000000500", ids)
+    ingest_replacements(tmp_path, accounts=accounts, transfers=ids[490:])
+    graph, problems = ingest_replacements(tmp_path, accounts=ids)
+    assert (problems, graph.snapshot) == ((), 2)
+
+
+@pytest.mark.parametrize(
+    "order", [*permutations(["accounts", "transfers", "labels"])], ids="-".join
+)
+def test_all_tables_can_change_their_spelling_in_any_order(tmp_path, order):
+    def write_table(table, ids):
+        columns = {"accounts": {"account_id": ids}, "labels": {"account_id": ids, "label": 1}}
+        pl.DataFrame(columns.get(table, {"src": ids, "dst": ids})).write_parquet(paths[table])
+
+    paths = {table: tmp_path / f"{table}.parquet" for table in order}
+    store, source = GraphStore(tmp_path / "store"), BankSource(**paths, settle_seconds=0)
+    for table in order:
+        write_table(table, PADDED_IDS[:100])
+    store.ingest(source)
+    for table in order:
+        write_table(table, NUMBERS[:100])
+        for _ in range(2):
+            with suppress(InputError):
+                store.ingest(source)
+    graph = store.get_latest()
+    assert (store.read_problems(), graph.node_count, graph.labels.sum()) == ((), 100, 100)

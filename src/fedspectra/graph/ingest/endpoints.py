@@ -134,6 +134,22 @@ class EndpointChecker:
             ids = chunk.frame["account_id"]
             self._new_accounts.add_ids(ids.filter(~self._find_accounts(ids)), len(ids))
 
+    def check_replaced_accounts(self, earlier_ids: pl.Series, node_count: int, origin: str) -> None:
+        """Raise `EndpointError` if the accounts respell a tenth of the replaced `earlier_ids`.
+
+        A spelling among the first `node_count` nodes is right: the stored transfers have it.
+        """
+        if not self.has_accounts() or self._options.id_matching:
+            return
+        pairs = self._find_misspelled(earlier_ids.to_frame("id"))
+        pairs = [pair for pair in pairs if not _have_different_fields(*pair)]
+        share = len(pairs) / len(earlier_ids)
+        if len({*pairs}) < _MIN_ROW_COUNT or share < _MIN_SHARE:
+            return
+        keys = compute_node_keys(pl.Series([new for _, new in pairs]))
+        if (self._builder.node_table.find_nodes(keys) >= node_count).all():
+            raise _create_spelling_error(origin, "stored account", pairs, share)
+
     def has_accounts(self) -> bool:
         """Return whether the builder has an account that a further part could update."""
         return bool(self._builder.accounts and self._builder.accounts.nodes.length)
@@ -173,18 +189,16 @@ class EndpointChecker:
         are_integers = ids.dtype.is_integer() and self._account_ids.dtype.is_integer()
         if self._options.id_matching or are_integers:
             return []
-        keys = compute_node_keys(ids)
-        is_unmatched = ~self._builder.find_accounts(keys)
-        if len(self._added_keys):
-            is_unmatched |= pl.Series(keys).is_in(pl.Series(self._added_keys).implode()).to_numpy()
-        unmatched = ids.filter(is_unmatched).cast(pl.String).to_list()
+        unmatched = ids.filter(~self._find_earlier_accounts(ids)).cast(pl.String).to_list()
         pairs = [
             (text, prefix + new)
             for text in {*unmatched}
             for prefix, own_id in [self._split_bank(text)]
             for new in _list_spellings(own_id, self._templates)
         ]
-        is_account = self._find_accounts(pl.Series([new for _, new in pairs], dtype=pl.String))
+        is_account = self._find_earlier_accounts(
+            pl.Series([new for _, new in pairs], dtype=pl.String)
+        )
         accounts = dict(compress(pairs, is_account))
         return [(text, accounts[text]) for text in unmatched if text in accounts]
 
@@ -209,6 +223,14 @@ class EndpointChecker:
 
     def _find_accounts(self, ids: pl.Series) -> NDArray[np.bool_]:
         return self._builder.find_accounts(compute_node_keys(ids))
+
+    def _find_earlier_accounts(self, ids: pl.Series) -> NDArray[np.bool_]:
+        """Return whether each of `ids` is an account that is not one of `_added_keys`."""
+        keys = compute_node_keys(ids)
+        is_account = self._builder.find_accounts(keys)
+        if len(self._added_keys):
+            is_account &= ~pl.Series(keys).is_in(pl.Series(self._added_keys).implode()).to_numpy()
+        return is_account
 
     @cached_property
     def _account_ids(self) -> pl.Series:

@@ -170,7 +170,8 @@ class IngestPlan:
 
     def _inherit_problems(self, previous: "IngestPlan") -> None:
         retried = {"unreadable"}
-        if self.parts["accounts"] != previous.parts["accounts"]:
+        has_other_accounts = self.ingested.accounts != previous.ingested.accounts
+        if has_other_accounts or self.parts["accounts"] != previous.parts["accounts"]:
             retried.add("unmatched")
         if self.ingested != previous.ingested or self.parts["labels"] != previous.parts["labels"]:
             retried.add("ambiguous")  # One of the new parts may have determined the format.

@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, nullcontext
 
 import numpy as np
+import polars as pl
 import pyarrow as pa
 from msgspec.structs import replace
 
@@ -18,8 +19,10 @@ from fedspectra.graph.ingest.changes import (
     count_rows,
     get_absolute_name,
 )
+from fedspectra.graph.ingest.endpoints import EndpointChecker
 from fedspectra.graph.ingest.page_cache import PageCacheAdvisor
-from fedspectra.graph.ingest.plan import IngestPlan
+from fedspectra.graph.ingest.plan import IngestPlan, PlanChangedError
+from fedspectra.graph.ingest.problems import EndpointError, describe_error
 from fedspectra.graph.ingest.row_order import RowHistory
 from fedspectra.graph.ingest.stored_rows import StoredRows
 from fedspectra.graph.ingest.sub_accounts import SubAccountChecker
@@ -34,6 +37,7 @@ from fedspectra.tables.table import Table
 
 _LARGE_INPUT_BYTES = 1 << 23
 """A smaller input is read by persistent threads, because thread start-up would dominate."""
+_REPLACED_SAMPLE_SIZE = 4096
 
 _append_pool = ThreadPoolExecutor(3, "append")
 
@@ -51,7 +55,10 @@ def apply_change(
     `stored` has the parts that `change` copies, and `histories` the tables whose row order matters.
     Parts that prove invalid are recorded in `plan`, which can raise `PlanChangedError`.
     """
+    replaced_ids, node_count = None, builder.node_table.node_count
     if not change["accounts"].kept:
+        if builder.accounts and builder.accounts.nodes.length:
+            replaced_ids = builder.sample_account_ids(_REPLACED_SAMPLE_SIZE)
         builder.remove_accounts()
     if not change["labels"].kept:
         builder.labels = None
@@ -78,8 +85,29 @@ def apply_change(
         }
         check_capacity(tables, change, counts, storage.directory)
         builder.node_table.reserve(counts["accounts"])
-        ingested = [readers[name].add_parts(results, counts[name], advisor) for name in tables]
+        ingested = []
+        for name, table in tables.items():
+            ingested.append(readers[name].add_parts(results, counts[name], advisor))
+            if name == "accounts" and replaced_ids is not None:
+                _check_replaced_accounts(builder, plan, table, replaced_ids, node_count)
     return IngestedSource(plan.ingested.options, *ingested)
+
+
+def _check_replaced_accounts(
+    builder: SnapshotBuilder,
+    plan: IngestPlan,
+    table: Table,
+    earlier_ids: pl.Series,
+    node_count: int,
+) -> None:
+    """Hold the accounts `table` and raise `PlanChangedError` if it respells the `earlier_ids`."""
+    try:
+        EndpointChecker(builder, table, {}).check_replaced_accounts(
+            earlier_ids, node_count, table.parts[0].name
+        )
+    except EndpointError as error:
+        plan.hold_table(describe_error("accounts", None, error))
+        raise PlanChangedError from error
 
 
 def _create_tables(builder: SnapshotBuilder, plan: IngestPlan) -> dict[TableName, Table]:
