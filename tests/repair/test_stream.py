@@ -168,6 +168,26 @@ def test_hidden_rows_restore_trust_only_for_a_fault_that_adds_rows(kind, is_repa
     assert (repair.unrepaired_share < 1) == is_repaired
 
 
+@pytest.mark.parametrize("gap_days", [0, 2])
+@pytest.mark.parametrize("kind", ["amount_scale", "swapped", "drop", "phantom", "duplicate"])
+def test_hidden_rows_of_a_closed_incident_do_not_repair_the_open_one(kind, gap_days):
+    snapshot = create_graph(export_days(0, 40))
+    snapshot = append_rows(snapshot, corrupt_rows(export_days(40, 46), "replayed_batch")[0])
+    rows = export_days(46, 47 + gap_days)
+    rows = corrupt_rows(rows, "replayed_batch")[0] if kind == "duplicate" else rows
+    snapshot = append_rows(snapshot, rows.sort("timestamp"))
+    closed = create_incident(
+        "duplicate", 0.3, started_at=ONSET, closed_version=2, ended_at=int(46 * DAY)
+    )
+    opened = create_incident(kind, 0.3, started_at=int((46 + gap_days) * DAY))
+
+    incidents = merge_incidents([closed, opened])
+    repair = repair_stream(snapshot, incidents, PARAMETERS, MODEL, None, opened)
+
+    assert repair.graph.overlay is not None
+    assert repair.unrepaired_share <= 0.3 if kind == "duplicate" else repair.unrepaired_share >= 0.8
+
+
 def test_closed_incident_leaves_later_rows_alone():
     snapshot = create_graph(export_days(0, 40))
     for start in (40, 45):

@@ -136,6 +136,8 @@ def _plan_repair(
     """Return the plan for the current snapshot, or None if it has no row of `incidents`."""
     if not incidents:
         return None
+    open_incident = incidents[-1] if len(incidents) > 1 and incidents[-1].is_open else None
+    incidents = merge_incidents(incidents)
     snapshot, previous, trusted = graphs.open_references()
     latest, model = incidents[-1], (model_version.parameters, model_version.policy.model)
     extent: Hashable
@@ -145,7 +147,7 @@ def _plan_repair(
         growth = latest.is_open and int(math.log(len(ranges[-1]) + 1, _REFIT_GROWTH))
         extent = growth, snapshot.full_read_id
         current = graphs.current.repair if graphs.current else None
-        fit_repair = partial(repair_stream, snapshot, incidents, *model, current)
+        fit_repair = partial(repair_stream, snapshot, incidents, *model, current, open_incident)
     else:
         is_affected = latest.is_open and latest.kind in ROW_FAULT_KINDS
         extent = snapshot.transfer_parts
@@ -190,4 +192,4 @@ def _is_stream(snapshot: Graph, previous: Graph | None, latest: Incident) -> boo
 def _list_incidents(entry: Contributor | None) -> list[Incident]:
     """Return the incidents of `entry` that concern its transfers, oldest first."""
     incidents = [each for each in entry.incidents if not each.is_accepted] if entry else []
-    return merge_incidents([each for each in incidents if each.kind not in ("labels", "features")])
+    return [each for each in incidents if each.kind not in ("labels", "features")]

@@ -25,6 +25,7 @@ def repair_stream(
     parameters: Tensors,
     model: ModelSpec,
     current: Repair | None = None,
+    open_incident: Incident | None = None,
 ) -> Repair:
     """Return `snapshot` without the copies and phantoms of `incidents`, which are in time order.
 
@@ -35,6 +36,8 @@ def repair_stream(
         parameters: The global model, whose link head judges pairs of accounts.
         current: An earlier repair of `snapshot`. Rows are not judged again where a sample of them
             shows that it still holds.
+        open_incident: The bank's open incident before `merge_incidents`, if it has had others.
+            Their hidden rows do not count as its repair.
     """
     ranges = locate_incidents(snapshot, incidents)
     if not any(ranges):
@@ -70,22 +73,34 @@ def repair_stream(
         selections.append(current.select_rows(range(stop, rows.stop)))
     graph = apply_changes(snapshot, changes := merge_changes(selections), None)
     affected_counts = list(map(count_affected_rows, incidents, map(len, ranges)))
-    unrepaired_share = _estimate_unrepaired_share(graph, incidents, affected_counts)
+    hidden_count = graph.snapshot_row_count - graph.transfer_count
+    unrepaired_share = _estimate_unrepaired_share(hidden_count, incidents, affected_counts)
     residual_fault = estimate_residual_fault(
         graph,
         incidents[int(np.argmax(affected_counts))],
         unrepaired_share * sum(affected_counts),
         (sampled, classes) if has_baseline else None,
     )
+    if open_incident:
+        open_share = _estimate_open_share(snapshot, graph, open_incident)
+        unrepaired_share = max(unrepaired_share, open_share)
     return Repair(graph, changes, open_filter, unrepaired_share, residual_fault)
 
 
+def _estimate_open_share(snapshot: Graph, repaired: Graph, incident: Incident) -> float:
+    """Return `_estimate_unrepaired_share` of the rows of `incident` alone."""
+    (rows,) = locate_incidents(snapshot, [incident])
+    hidden = repaired.overlay.removed_rows if repaired.overlay else np.empty(0)
+    hidden_count = int(np.count_nonzero((hidden >= rows.start) & (hidden < rows.stop)))
+    affected_count = count_affected_rows(incident, len(rows))
+    return _estimate_unrepaired_share(hidden_count, [incident], [affected_count])
+
+
 def _estimate_unrepaired_share(
-    graph: Graph, incidents: Sequence[Incident], affected_counts: Sequence[float]
+    hidden_count: int, incidents: Sequence[Incident], affected_counts: Sequence[float]
 ) -> float:
     """Return the share of the rows of `incidents` that remain faulty. Hiding undoes no drop."""
     adds_rows = [each.kind in ("duplicate", "phantom") for each in incidents]
-    hidden_count = graph.snapshot_row_count - graph.transfer_count
     repaired_count = min(hidden_count, float(np.dot(affected_counts, adds_rows)))
     return round(1.0 - repaired_count / max(sum(affected_counts), 1), 1)
 
