@@ -53,7 +53,14 @@ class DerivedStores:
             model_version: The latest version that the bank has received.
         """
         settings = self._example_settings
-        return record_examples(self._examples, snapshot, previous, model_version, settings)
+        return record_examples(
+            self._examples,
+            snapshot,
+            previous,
+            model_version,
+            settings,
+            lambda graph: self._stream.load_report(graph).feed,
+        )
 
     def record_snapshot(
         self, snapshot: Graph, examples: Examples, model_version: ModelVersion

@@ -2,6 +2,7 @@
 
 import logging
 import math
+from collections.abc import Callable
 from dataclasses import replace
 from pathlib import Path
 
@@ -9,8 +10,10 @@ import msgspec
 
 from fedspectra.graph.version import Graph
 from fedspectra.learning.examples import Examples, ExampleSettings, ExampleStore, advance_examples
+from fedspectra.learning.examples.corrections import record_corrections
 from fedspectra.learning.examples.eviction import Interval
 from fedspectra.learning.examples.migration import collect_aliases, migrate_keys
+from fedspectra.protocol.evidence import FeedStatus
 from fedspectra.protocol.incident import Incident
 from fedspectra.protocol.update import ModelVersion
 
@@ -33,11 +36,13 @@ def record_examples(
     previous: Graph | None,
     model_version: ModelVersion,
     settings: ExampleSettings | None,
+    load_feed: Callable[[Graph], FeedStatus | None],
 ) -> Examples:
     """Advance `store` from the snapshot `previous`, if it is available, to `snapshot`.
 
     Only a fixed incident deletes examples, because an operator may still accept an open or revoked
     one. They cannot be rebuilt, so without an onset it deletes only those of its flagged snapshots.
+    It keeps those of the snapshots whose feed, which `load_feed` returns, shows it as corrected.
     """
     model = model_version.policy.model
     fixed = [
@@ -63,6 +68,11 @@ def record_examples(
         examples = _remove_faulty_snapshots(stored, fixed)
         if count := stored.count_examples() - examples.count_examples():
             logger.info("Deleting %d training examples of a closed incident's snapshots", count)
+        is_successor = (
+            previous and examples.origin and examples.origin.snapshot_id == previous.snapshot_id
+        )
+        if closed and previous and is_successor and (feed := load_feed(previous)):
+            examples = record_corrections(examples, closed, feed.corrections)
         examples = advance_examples(examples, snapshot, previous, model, closed, settings)
         aliases = collect_aliases(examples, stored.aliases, snapshot, previous)
         return replace(examples, aliases=aliases)

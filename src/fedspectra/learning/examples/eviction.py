@@ -1,6 +1,6 @@
 """The rules by which examples leave the store."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import replace
 
 import numpy as np
@@ -18,11 +18,16 @@ Interval = tuple[float, float]
 """A start and an end in the data's time. The end of an open incident is infinite."""
 
 
-def find_touched_examples(segment: Segment, incidents: Sequence[Interval]) -> NDArray[np.bool_]:
+def find_touched_examples(
+    segment: Segment,
+    incidents: Sequence[Interval],
+    corrected_periods: Mapping[float, Sequence[Interval]] | None = None,
+) -> NDArray[np.bool_]:
     """Return whether each example's account has a transfer during one of `incidents`.
 
     Since transfers may have been dropped, and features may be wrong, an incident also touches any
-    example whose cutoff it includes, or an eighth of whose period.
+    example whose cutoff it includes, or an eighth of whose period. It touches none whose
+    `source_time` is in the `corrected_periods` of its start.
     """
     examples = segment.examples
     is_touched = np.zeros(len(examples), np.bool_)
@@ -32,8 +37,11 @@ def find_touched_examples(segment: Segment, incidents: Sequence[Interval]) -> ND
         first_bit = (start * ACTIVITY_BIT_COUNT).astype(np.uint64)
         later_bit_count = ((1 - end) * ACTIVITY_BIT_COUNT).astype(np.uint64)
         has_transfer = examples["activity"] >> first_bit << first_bit << later_bit_count > 0
-        is_touched |= (end > start) & (has_transfer | (end == 1))
-        is_touched |= end - start >= _LONG_INCIDENT_SHARE
+        is_faulty = (end > start) & (has_transfer | (end == 1))
+        is_faulty |= end - start >= _LONG_INCIDENT_SHARE
+        for first, stop in (corrected_periods or {}).get(incident[0], ()):
+            is_faulty &= (examples["source_time"] < first) | (examples["source_time"] >= stop)
+        is_touched |= is_faulty
     return is_touched
 
 

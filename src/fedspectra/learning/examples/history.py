@@ -77,6 +77,9 @@ class Origin(Message, frozen=True):
     by its `opened_version`."""
     loose_at: float | None = None
     """The `recorded_at` of the latest snapshot with loose id matching."""
+    corrected_periods: dict[float, tuple[Interval, ...]] = {}
+    """By a closed incident's `started_at`, the half-open ranges of `recorded_at` of the snapshots
+    in which the bank had corrected its rows."""
 
     def advance_to_snapshot(self, graph: Graph, previous: Graph | None) -> "Origin":
         """Return the origin of the examples of `graph`, whose step begins now."""
@@ -85,7 +88,15 @@ class Origin(Message, frozen=True):
         previous_id = previous.snapshot_id if previous else None
         times[graph.snapshot] = now
         loose_at = now if graph.has_loose_ids else self.loose_at
-        return Origin(graph.snapshot_id, previous_id, now, times, self.faulty_periods, loose_at)
+        return Origin(
+            graph.snapshot_id,
+            previous_id,
+            now,
+            times,
+            self.faulty_periods,
+            loose_at,
+            self.corrected_periods,
+        )
 
 
 @dataclass(frozen=True)
@@ -246,7 +257,10 @@ def advance_examples(
     )
     segments = _report_deletions(
         segments,
-        [each.remove_examples(find_touched_examples(each, incidents)) for each in segments],
+        [
+            each.remove_examples(find_touched_examples(each, incidents, origin.corrected_periods))
+            for each in segments
+        ],
         "a closed incident touches",
     )
     segments = _report_deletions(segments, limit_segments(segments, log), "exceed the size limit")

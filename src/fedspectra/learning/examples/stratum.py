@@ -133,9 +133,11 @@ class StoredStratum:
 def _find_invalid_examples(examples: Examples) -> NDArray[np.bool_]:
     """Return whether each example shows a retracted label, or an incident touches it."""
     retracted = examples.log.entries["key"][examples.log.entries["label"] == 0]
+    corrected_periods = examples.origin.corrected_periods if examples.origin else None
     is_invalid = np.concatenate(
         [
-            each.find_examples_showing(retracted) | find_touched_examples(each, examples.incidents)
+            each.find_examples_showing(retracted)
+            | find_touched_examples(each, examples.incidents, corrected_periods)
             for each in examples.segments
         ]
     )
