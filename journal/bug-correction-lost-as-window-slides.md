@@ -11,3 +11,6 @@
 - **Cost.** One optional field of the stream log, and up to two reads of the sample per correction and full read. The lowest measurement of
   unchanged rows lasts. Faulty parts that return while their period expires do not end its correction.
 - **Test.** `tests/signature/stream/test_retained_corrections.py`.
+- **Open.** The sketch is lost with the stream's state, and so is the earlier row count of a drop that only reconciliation showed. Such a refilled drop
+  fell from trust 0.97 to 0.82. Not tried: taking the corrections from the bank's last published entry.
+  `test_correction_without_earlier_rows_outlasts_a_lost_stream_state` is a strict xfail.

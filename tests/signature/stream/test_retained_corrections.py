@@ -3,6 +3,7 @@
 import pytest
 
 from tests.signature.stream.running_bank import DST, FAULTS, SRC
+from tests.signature.stream.test_clock_limits import mark_open_bug
 from tests.signature.stream.test_corrections import FAULTY_STEPS, replace_parts, run_fault
 
 
@@ -49,3 +50,29 @@ def test_correction_ends_if_the_faulty_rows_return(tmp_path, fault, has_history)
         bank.write_part(f"part-{step}", FAULTS[fault](bank.get_rows(step)))
     bank.restart("graphs")
     assert bank.run_steps(2)[-1].feed.corrections == ()
+
+
+@pytest.mark.parametrize(
+    "fault",
+    [
+        "wrong_mapping",
+        pytest.param("swapped", marks=mark_open_bug("The tests of a swap need earlier rows")),
+    ],
+)
+def test_parts_that_are_replaced_after_the_earlier_rows_expired_are_corrected(tmp_path, fault):
+    bank = run_fault(tmp_path, fault)
+    bank.run_steps(60)
+    expire_history(bank)
+    assert bank.run_steps(2)[-1].feed.corrections == ()
+    replace_parts(bank, FAULTY_STEPS)
+    assert [each.remaining_share < 0.15 for each in bank.run_steps(2)[-1].feed.corrections] == [
+        True
+    ]
+
+
+@mark_open_bug("Only the stream's state has a correction that cannot be measured again")
+def test_correction_without_earlier_rows_outlasts_a_lost_stream_state(tmp_path):
+    bank = create_corrected_bank(tmp_path, "random_drop")
+    expire_history(bank)
+    bank.restart("stream")
+    assert bank.run_steps(4)[-1].feed.corrections

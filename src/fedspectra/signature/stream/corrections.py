@@ -17,6 +17,7 @@ from fedspectra.protocol.evidence import (
 )
 from fedspectra.protocol.incident import Incident
 from fedspectra.signature.stream.calendar import Calendar
+from fedspectra.signature.stream.keys import hash_columns
 from fedspectra.signature.stream.lost_slices import SLICE_GROUPS, estimate_lost_fraction
 from fedspectra.signature.stream.reader import ReadPlan, RowReader, probe_times
 from fedspectra.signature.stream.rows import Rows
@@ -37,6 +38,10 @@ _MIN_USUAL_LEVEL = 0.9
 """A period with this share of the calendar's rows counts as complete."""
 _MAX_CLOSED_LEVEL, _CLOSED_RADIUS = 0.05, 2
 """A slot is closed if one within this radius has under this share of the calendar's peak."""
+_MIN_PHANTOM_RATE, _MIN_KNOWN_ROW_COUNT = 0.3, 300
+"""Below these, the mix of a period's hours or sampling noise can hide its phantoms."""
+_MAX_PHANTOM_SHARE = 0.15
+"""An incident's rate can be twice the true one, so later pairs show no partial correction."""
 _MAX_DEVIATION = 6.0
 _RUN_SLOT_COUNT = 4
 _HEALTHY_DEVIATION = 0.3
@@ -100,11 +105,17 @@ def measure_corrections(
             *(SLICE_GROUPS if is_silent_drop(incident) else ()),
         ]
         is_closed = _find_closed_slots(history.rows, state.profile.calendar)
+        is_counted = is_affected & (has_rows | ~is_closed)
         share = _estimate_remaining_share(
-            incident, deviations[is_affected & (has_rows | ~is_closed)], names, plan.is_date_only
+            incident, deviations[is_counted], names, plan.is_date_only
         )
+        is_healthy = find_healthy_slots(summaries["start"], summaries["end"], incidents)
+        if not plan.is_date_only and _needs_later_pairs(incident, history.rows, is_counted):
+            names = [each for each in names if each not in _MEASURED_NAMES["phantom"]]
+            other_share = _estimate_remaining_share(incident, deviations[is_counted], names, False)
+            pair_share = _estimate_phantom_share(incident, history.rows, is_counted, is_healthy)
+            share = min(share, max(other_share, pair_share))
         if is_silent_drop(incident):
-            is_healthy = find_healthy_slots(summaries["start"], summaries["end"], incidents)
             # A slice is expected only after its first row, and with the rate of healthy slots.
             if np.count_nonzero(is_healthy & (summaries["end"] <= start)) < SLOTS_PER_DAY:
                 continue
@@ -182,6 +193,35 @@ def _estimate_remaining_share(
             is_noise = mean <= _HEALTHY_DEVIATION + max_noise and share <= MAX_REMAINING_SHARE
             shares.append(0.0 if is_noise else share)
     return float(max(shares, default=not len(deviations)))
+
+
+def _needs_later_pairs(incident: Incident, rows: Rows, is_affected: BoolArray) -> bool:
+    """Return whether `incident` had many phantoms, and a slot of `is_affected` lacks a lookback."""
+    is_strong = incident.kind == "phantom" and incident.rate >= _MIN_PHANTOM_RATE
+    return is_strong and not rows.has_lookback[is_affected[rows.slot_indices]].all()
+
+
+def _estimate_phantom_share(
+    incident: Incident, rows: Rows, is_affected: BoolArray, is_healthy: BoolArray
+) -> float:
+    """Return the share of the phantoms of `incident` that the slots of `is_affected` still have.
+
+    A pair is known if a slot of `is_healthy` has it, also a later one. The healthy rows that are
+    nearest to the period are held out, and give the usual share of known pairs.
+    """
+    keys = hash_columns(*rows.endpoint_keys.T)
+    affected = np.flatnonzero(is_affected[rows.slot_indices])
+    healthy = np.flatnonzero((is_healthy & ~is_affected)[rows.slot_indices])
+    healthy = healthy[np.argsort(np.abs(healthy - affected.mean()), kind="stable")]
+    held_out, reference = np.split(healthy, [min(len(affected), len(healthy) // 2)])
+    is_known = np.isin(keys[np.append(held_out, affected)], keys[reference])
+    is_usual_known, is_affected_known = np.split(is_known, [len(held_out)])
+    if min(is_usual_known.sum(), is_affected_known.sum()) < _MIN_KNOWN_ROW_COUNT:
+        return 1.0
+    rate = max(is_usual_known.mean() / is_affected_known.mean() - 1, 0.0)
+    empty_share = 1 - len(np.unique(rows.slot_indices[affected])) / is_affected.sum()
+    share = float(rate / min(incident.rate, 1) + empty_share)
+    return share if share <= _MAX_PHANTOM_SHARE else 1.0
 
 
 def _find_closed_slots(rows: Rows, calendar: Calendar | None) -> BoolArray:
