@@ -20,5 +20,6 @@ Predicted by a model fixing [the lasting flip](bug-running-flip-forks-history.md
 - **Cost.** Twice the comparisons in a transaction that succeeds, and up to four times in one that fails, without another request. The diverged
   replica answers nothing until its next comparison of digests ends it, within 30 s. A flipped `version` now also fails transactions on that member.
   Nested transactions have run only on etcd 3.4.23. No stored value has changed.
-- **Tests.** The last five in `tests/coordinator/storage/test_guard_check.py`. The expected failure that they replace built its own
+- **Tests.** The last six in `tests/coordinator/storage/test_guard_check.py`; that of an upgrade is expected to fail.
+  The expected failure that they replace built its own
   condition; its successor uses the store's.

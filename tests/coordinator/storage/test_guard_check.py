@@ -26,7 +26,7 @@ from fedspectra.coordinator.etcd.operations import (
 )
 from fedspectra.coordinator.rounds.records import StaleRejection
 from fedspectra.coordinator.storage.guard_check import MAX_GUARD_WRITE_COUNT, GuardChecker
-from fedspectra.coordinator.storage.metadata import MetadataStore
+from fedspectra.coordinator.storage.metadata import MetadataStore, StateView
 from fedspectra.protocol.operator import AuditRecord
 from tests.coordinator.cluster import run_cluster
 from tests.coordinator.etcd.member_cluster import MemberCluster
@@ -408,6 +408,16 @@ async def test_divergence_is_detected_after_the_flipped_bit_is_restored(tmp_path
         await assert_view_is_unconfirmed(damaged)
         await other._write_barrier()
         assert other.view.state == intact.view.state != damaged.view.state
+
+
+@pytest.mark.xfail(
+    reason="temporary_flip_loses_updates: beside 0.1 or 0.2, a condition compares only one field",
+    raises=AssertionError,
+    strict=True,
+)
+async def test_restored_bit_is_detected_during_an_upgrade(tmp_path, monkeypatch):
+    monkeypatch.setattr(StateView, "_add_equivalent", lambda _view, condition, _: condition)
+    await test_divergence_is_detected_after_the_flipped_bit_is_restored(tmp_path, "mod_revision")
 
 
 async def test_outdated_write_fails_although_a_flipped_bit_matches_its_revision(tmp_path):
