@@ -159,6 +159,7 @@ class Replica:
                 tasks.create_task(self._follow_head())
                 tasks.create_task(self._recovery.save_heads())
                 await _retry_until_done("catching up", self._recovery.catch_up)
+                self.member.record_root(self.chain.find_header_digest(0))
                 tasks.create_task(self._recovery.record_complete_versions())
                 await _retry_until_done("registering its key", self.certificates.register_replica)
                 await genesis.check_genesis(self.config.kit_directory, self.chain, self.store)

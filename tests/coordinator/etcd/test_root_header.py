@@ -14,7 +14,7 @@ from fedspectra.coordinator.etcd.gateway import EtcdUnavailableError
 from fedspectra.coordinator.etcd.restore_rule import create_restored_state, has_later_data
 from fedspectra.coordinator.etcd.root_header import record_root_digest
 from fedspectra.coordinator.etcd.start_rule import DEFAULT_CLUSTER_TOKEN
-from fedspectra.coordinator.etcd.status import EpochPosition, MemberStatus
+from fedspectra.coordinator.etcd.status import UNKNOWN_HISTORY, EpochPosition, MemberStatus
 from fedspectra.coordinator.etcd.storage import open_member_storage
 from fedspectra.coordinator.restore.procedure import restore_replica
 from tests.coordinator.cluster import run_cluster
@@ -156,3 +156,39 @@ def test_restore_does_not_account_for_another_history_on_release_0_2():
     change = EpochPosition(0, *data.log.position)
     released = MemberStatus(position=data.log.position, latest_change=change)
     assert has_later_data(released, create_status(data._replace(state=state)))
+
+
+async def test_joined_member_reports_the_root_without_a_restart(tmp_path):
+    async with run_cluster(tmp_path, {"a": 1}, 3) as cluster:
+        await cluster.stop_replicas(2)
+        shutil.rmtree(cluster.get_data_directory(2))
+        await cluster.start_replicas(2)
+        status = await cluster.replicas[2].member.read_status()
+        assert status.root_digest == cluster.replicas[0].chain.get_header_digest(0)
+
+
+async def test_restore_without_an_origin_takes_the_root_of_its_chain(tmp_path):
+    async with run_cluster(tmp_path, {"a": 1}) as cluster:
+        directory = cluster.get_data_directory(0)
+        (await run_history(cluster, "second", 1)).rename(directory)
+        second_status = await read_status(cluster, directory)
+        await restore_replica(cluster.load_config(0), None, None)
+        async with open_member_storage(directory) as storage:
+            storage.update_state(origin=UNKNOWN_HISTORY)  # As after a restore of release 0.2.
+        await cluster.start_replicas(0)
+        restored = await cluster.replicas[0].member.read_status()
+    assert has_later_data(replace(second_status, root_digest="real"), restored)
+    assert not has_later_data(second_status, restored)
+
+
+@pytest.mark.xfail(
+    reason="real_disk_joins_unnamed_history: a replica that runs release 0.2 reports no history",
+    raises=AssertionError,
+    strict=True,
+)
+def test_real_disk_does_not_follow_a_second_history_on_release_0_2():
+    real_status = replace(create_status(create_data(10, epoch=0)), root_digest="real")
+    released = MemberStatus(is_voting=True, has_leader=True)
+    statuses = {"0": real_status, "1": released, "2": released}
+    decision = decide_start("0", statuses, create_configuration(3), awaits_silent_replicas=False)
+    assert isinstance(decision, Wait)

@@ -173,6 +173,8 @@ async def test_pending_restore_stays_out_only_if_the_running_one_lacks_its_conte
                 config.name, statuses, config.configuration.current, awaits_silent_replicas=False
             )
             assert isinstance(decision, Wait if extra_content else Follow)
+            if extra_content:
+                assert f"`fedspectra restore` on {peer.config.name}," in decision.reason
 
 
 async def test_restore_of_the_running_epoch_is_cancelled(tmp_path):
@@ -185,3 +187,19 @@ async def test_restore_of_the_running_epoch_is_cancelled(tmp_path):
         await restore_replica(cluster.load_config(2), None, tmp_path / "backup")
         await cluster.start_replicas(0, 1, 2)
         assert cluster.replicas[2].state.version == 102
+
+
+async def test_repeated_restore_drops_the_record_of_the_unpublished_one(tmp_path):
+    async with run_cluster(tmp_path, {"a": 1}, 3) as cluster:
+        await back_up(cluster, "earlier")
+        for version in range(2):
+            await cluster.run_round(version, "a")
+        await back_up(cluster)
+        await wait_for_records(cluster, 2)
+        await stop_cluster(cluster, 1, 2)
+        await restore_replica(cluster.load_config(1), 1, tmp_path / "earlier")
+        await restore_replica(cluster.load_config(1), None, tmp_path / "backup")
+        await restore_replica(cluster.load_config(0), None, None)
+        assert not has_later_data(*[await read_member_status(cluster, index) for index in (1, 0)])
+        await cluster.start_replicas(0, 1, 2)
+        assert await get_audit_actions(cluster) == ["restore"]

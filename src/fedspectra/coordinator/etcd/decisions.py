@@ -151,7 +151,9 @@ def _decide_within_history(
     if (peer := find_peer_with_leader(statuses, epoch)) is not None:
         # Without a `latest_change`, the data is unreadable, and `decide_rejoin` judges it.
         if statuses[name].latest_change and has_later_data(statuses[name], statuses[peer]):
-            return Wait(_describe_later_data([name]))
+            # A repetition of this replica's restore would stay pending beside the same cluster.
+            restore_name = peer if statuses[name].restored_content else None
+            return Wait(_describe_later_data([name], restore_name))
         if configuration.sequence and _may_lead_new_cluster(statuses[name], statuses[peer]):
             return Wait(f"{peer} has not saved any configuration, and may lead another cluster")
         return Follow(peer, statuses[peer])
@@ -425,9 +427,10 @@ def _find_configuration_obstacle(
     return None
 
 
-def _describe_later_data(names: Sequence[str]) -> str:
+def _describe_later_data(names: Sequence[str], restore_name: str | None = None) -> str:
+    step = f"on {restore_name}, then start all and follow their logs" if restore_name else "there"
     return (
         f"{', '.join(sorted(names))} may have versions or operator changes that the restore lacks. "
-        "To keep them, stop every replica and run `fedspectra restore` there. To discard them, "
+        f"To keep them, stop every replica and run `fedspectra restore` {step}. To discard them, "
         "stop that replica and move etcd/ out of its data directory"
     )

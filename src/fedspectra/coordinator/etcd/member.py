@@ -22,7 +22,7 @@ from fedspectra.coordinator.etcd.failures import REQUIRED_CRASH_COUNT, InvalidDa
 from fedspectra.coordinator.etcd.gateway import EtcdError, EtcdGateway, EtcdUnavailableError
 from fedspectra.coordinator.etcd.peers import PeerClient, create_peer_handler
 from fedspectra.coordinator.etcd.process import create_session, run_etcd
-from fedspectra.coordinator.etcd.root_header import record_root_digest
+from fedspectra.coordinator.etcd.root_header import record_root_digest, record_served_root
 from fedspectra.coordinator.etcd.status import MemberData, MemberStatus, describe_member
 from fedspectra.coordinator.etcd.storage import open_member_storage
 from fedspectra.coordinator.etcd.verification import MemberVerifier
@@ -81,6 +81,11 @@ class EtcdMember:
     def is_founder(self) -> bool:
         """Whether the member's restore was unconfirmed at the latest start decision."""
         return self._storage_opened.is_set() and self._admission.is_founder
+
+    def record_root(self, root_digest: str | None) -> None:
+        """Record the digest of version 0's header in the chain that the ready member serves."""
+        if root_digest and self.is_ready:
+            record_served_root(self._storage, root_digest)
 
     async def wait_until_ready(self) -> None:
         """Return once the member has caught up and its state is verified."""

@@ -13,7 +13,7 @@ import msgspec
 from fedspectra.coordinator.config import ReplicaConfig
 from fedspectra.coordinator.etcd.gateway import EtcdError
 from fedspectra.coordinator.etcd.standalone import serve_database_copy
-from fedspectra.coordinator.etcd.status import MemberData
+from fedspectra.coordinator.etcd.status import UNKNOWN_HISTORY, HistoryIds, MemberData
 from fedspectra.coordinator.etcd.storage import MemberStorage
 from fedspectra.coordinator.etcd.wal import list_head_digests
 from fedspectra.coordinator.storage.disk import DiskStore
@@ -50,6 +50,21 @@ async def record_root_digest(config: ReplicaConfig, storage: MemberStorage) -> N
         if digest:
             await asyncio.to_thread(storage.update_state, root_digest=digest)
     except (OSError, StorageError, EtcdError) as error:
+        logger.warning("cannot record the digest of version 0's header: %s", error)
+
+
+def record_served_root(storage: MemberStorage, root_digest: Digest) -> None:
+    """Add `root_digest` to the state of a verified member that lacks it, unless the disk fails.
+
+    A member that has joined has no root, and a restore of release 0.1 or 0.2 has no `origin`.
+    """
+    try:
+        state = storage.read_state()
+        if state.epoch and state.origin == UNKNOWN_HISTORY:
+            storage.update_state(origin=HistoryIds(root_digest=root_digest))
+        elif state.history_id and not (state.epoch or state.cluster_token or state.root_digest):
+            storage.update_state(root_digest=root_digest)
+    except (OSError, StorageError) as error:
         logger.warning("cannot record the digest of version 0's header: %s", error)
 
 

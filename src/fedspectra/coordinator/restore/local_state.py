@@ -58,6 +58,8 @@ async def read_local_states(config: ReplicaConfig, storage: MemberStorage) -> Lo
                 try:
                     async with run_standalone_member(config, copy) as gateway:
                         states = await _read_states(config, gateway)
+                    if states.pending_restore and not data.is_damaged:
+                        states = _remove_unpublished_record(states)
                     return states._replace(
                         has_whole_log=bool(states.points) and not data.is_damaged
                     )
@@ -73,6 +75,14 @@ async def read_local_states(config: ReplicaConfig, storage: MemberStorage) -> Lo
             "revocations that a backup lacks. Restore on another replica, or pass "
             f"--discard-later-data with --backup and then check `fedspectra audit`. Cause: {error}"
         ) from error
+
+
+def _remove_unpublished_record(states: LocalStates) -> LocalStates:
+    """Return the `states` of a pending restore without its own audit record, which is the last."""
+    state = states.operator_state
+    if state and state.audit_log and state.audit_log[-1].action == "restore":
+        state = msgspec.structs.replace(state, audit_log=state.audit_log[:-1])
+    return states._replace(operator_state=state)
 
 
 async def _read_states(config: ReplicaConfig, gateway: EtcdGateway) -> LocalStates:
