@@ -15,9 +15,13 @@ also hold the table for the first. `labelled_at` decides each.
 | `rename_review_to_date_of_export` | Reissued overrides with the date of a new export | A superseded review that is copied to that date |
 | `move_most_alerts` | Over half of the alerts are archived | They are confirmed |
 | `move_alert_to_start_of_next_file` | A shard boundary moves | An alert is confirmed by that move |
+| `move_alert_to_end_of_next_file` | An alert is confirmed by that move | It is only archived |
 | `move_alert_to_unrelated_name` | An alert is confirmed | A shard boundary moves |
 | `move_alert_to_added_file` | An alert is raised again in the next part | A row moves to an added shard |
+| `append_row_of_next_shard` | An appended decision | A shifted row, until its source shard is rewritten too |
 | `rewrite_unread_review` | A repeated decision | A review that is rewritten before its first ingest |
 
-For `merge_delta_and_rename_review` and `rename_review_to_date_of_export`, 99840b6 assumed the other history. A nightly job produces the first every night,
-and release 0.2 read it correctly. The second needs a coincidence.
+For `merge_delta_and_rename_review`, `rename_review_to_date_of_export` and `move_alert_to_end_of_next_file`, 99840b6 assumed the other history.
+The first is a routine job, and release 0.2 read it correctly.
+
+Of 3,607 seeded and directed histories, 99840b6 read 630 wrongly or refused them. With the rules for series and shard boundaries, 158 of those remain, and no other fails.

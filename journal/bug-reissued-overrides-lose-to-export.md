@@ -10,6 +10,7 @@
 - **Cost.** One more comparison with each replaced file of that size.
 - **Second fix.** In a later ingest than the export, an unchanged list counted as a copy, and one that grew by over a third as a compaction. Both are now
   new if they replace their whole series of names and have the date or number of the export that superseded their predecessor (`file_series.py`).
+  The same holds while the previous list is kept (`test_growing_overrides_win_while_two_nights_are_kept`).
 - **Its cost.** A superseded review, the only one, that is copied to a name with the new export's date applies again.
 - **Open.** Without that date or number, the list [has the files of a renamed review](bug-identical-label-histories.md).
 - **Test.** `tests/graph/test_delivery_histories.py::test_reissued_overrides_with_one_more_row_win_over_the_export` and

@@ -10,3 +10,4 @@ Found by the seeded histories of a model testing label deliveries.
 - **Test.** `tests/graph/test_file_series.py::test_renamed_review_that_mostly_equals_a_changed_export_stays_earlier` and
   `test_small_review_stays_before_its_correction_if_both_are_renamed`.
 - **Open.** A review that shares no id with its series [has the files of reissued overrides](bug-identical-label-histories.md).
+  So do a review that later ones mostly repeat, and a compaction of all reviews beside a new one. Both are expected failures in `test_file_series.py`.

@@ -8,6 +8,8 @@
 - **Fix.** A row has also moved if it leaves a file that still has rows, and enters an earlier file that shared no id with that one, in one ingest.
 - **Cost.** One more join of the ids of such files. A row that is moved between them to repeat a decision keeps its position.
 - **Test.** `tests/graph/test_rewritten_shards.py::test_overrides_survive_a_shift_of_the_shard_boundaries`.
-- **Open,** expected failures in `test_override_survives_if_its_row_moves_to_a_new_or_later_shard`. A few rows that move to a shard with a new path,
-  or that one ingest misses and the next finds in another shard, are still new. A decision that is repeated in a new part has the same files
-  as the first case (`test_row_that_moves_to_a_file_of_corrections_is_new`). No fix of the second was attempted. `labelled_at` decides both.
+- **Second fix.** If different ingests read the two shards, the row was still new. `shard_boundaries.py` restores its position once both are read, if it is at
+  the boundary of consecutively numbered shards that were rewritten within an hour. That costs four joins, and eleven more if a row has moved.
+  Test: `test_file_series.py::test_review_survives_a_shift_between_shards_that_two_ingests_read`.
+- **Open,** expected failures. A row that moves to an added shard, or whose source is not yet rewritten,
+  [has the files of a new decision](bug-identical-label-histories.md). So do shards whose rows are redistributed at random, if an ingest reads only some of them.

@@ -37,12 +37,14 @@ def test_small_review_stays_before_its_correction_if_both_are_renamed(bank):
     job.check_values()
 
 
-def test_new_review_does_not_take_the_position_of_an_equal_compacted_row(bank):
+def test_changed_value_does_not_take_the_position_of_an_equal_compacted_row(bank):
     job = Job(bank, "labels", 0)
     job.deliver_rows("export", EXPORT)
     paths = [job.deliver_rows("a", {1: 0, 2: 0, 3: 0}), job.deliver_rows("b", {4: 0, 5: 0, 6: 0})]
     job.check_values()
-    job.deliver_rows("c", {1: 0, 10: 0, 11: 0})
+    expected = dict(job.expected)
+    job.deliver_rows("export", EXPORT | {1: 0})
+    job.expected = expected
     job.deliver_rows("d", {1: 1, 12: 0, 13: 0})
     job.move_rows(paths, job.directory / "merged.csv")
     job.check_values()
@@ -121,3 +123,101 @@ def test_last_appended_decision_wins_if_most_alerts_move_at_once(bank):
     decisions = pl.DataFrame({"account_id": [0, *range(11)], "label": [0] + [1] * 11})
     job.write_rows(path, pl.concat([read_rows(path), decisions]))
     job.check_values()
+
+
+@pytest.mark.parametrize("table", ["labels", "accounts"])
+@pytest.mark.parametrize("boundary", [47, 53])
+@pytest.mark.parametrize("order", [(0, 1), (1, 0)])
+def test_review_survives_a_shift_between_shards_that_two_ingests_read(bank, table, boundary, order):
+    job = Job(bank, table, 0)
+    job.deliver_rows("export-0", dict.fromkeys(range(50), 1))
+    job.deliver_rows("export-1", dict.fromkeys(range(50, 100), 1))
+    path = job.deliver_rows("review", {48: 0, 51: 0})
+    job.check_values()
+    expected, shards = dict(job.expected), [range(boundary), range(boundary, 100)]
+    for index in order:
+        job.deliver_rows(f"export-{index}", dict.fromkeys(shards[index], 1))
+        job.ingest_values()
+    job.expected = expected
+    job.check_values()
+    path.chmod(0o640)  # The next ingest reads the whole table.
+    job.check_values()
+
+
+def test_growing_overrides_win_while_two_nights_are_kept(bank):
+    job, paths = Job(bank, "labels", 0), []
+    for day, count in enumerate((5, 8, 12)):
+        for name, values in (("export", EXPORT), ("overrides", dict.fromkeys(range(count), 0))):
+            paths.append(job.deliver_rows(f"{name}-{day}", values))
+            delete_files(paths[-5:-4])
+            job.check_values()
+
+
+def test_kept_review_survives_an_erasure_that_empties_the_last_renamed_shard(bank):
+    job, paths = Job(bank, "labels", 0), []
+    bank.add_accounts(4001 - bank.account_count)
+    for first_key in (0, 1):
+        delete_files(paths)
+        paths = [
+            job.deliver_rows(
+                f"export-{first_key}-{index}",
+                {key: key % 2 for key in range(start, min(start + 2000, 4001))},
+            )
+            for index, start in enumerate(range(first_key, 4001, 2000))
+        ]
+        if first_key == 0:
+            job.deliver_rows("review", {5: 0})
+        assert job.ingest_values()[5] == 0
+
+
+def mark_open_bug(reason):
+    return pytest.mark.xfail(reason=reason, raises=AssertionError, strict=True)
+
+
+@mark_open_bug("bank15/shifted_shards_revert_overrides: each shard alone has mostly new rows")
+def test_review_survives_a_redistribution_of_shards_that_two_ingests_read(bank):
+    job = Job(bank, "labels", 0)
+    for index in range(2):
+        job.deliver_rows(f"export-{index}", dict.fromkeys(range(50 * index, 50 * index + 50), 1))
+    job.deliver_rows("review", {1: 0, 60: 0})
+    job.check_values()
+    for index in range(2):
+        job.deliver_rows(f"export-{index}", dict.fromkeys(range(index, 100, 2), 1))
+        values = job.ingest_values()
+    assert values[1] == values[60] == 0
+
+
+@mark_open_bug("bank5/dated_export_loses_to_older: the files equal copies in another directory")
+def test_unchanged_export_in_a_dated_directory_overrides_an_earlier_correction(bank):
+    job = Job(bank, "labels", 0)
+    path = job.deliver_rows("day=1/export", EXPORT)
+    job.deliver_rows("day=1/overrides", {5: 0})
+    job.check_values()
+    job.deliver_rows("day=2/export", EXPORT)
+    path.unlink()
+    job.check_values()
+
+
+@mark_open_bug("renamed_review_counts_as_export: the files equal versions of a cumulative list")
+def test_renamed_review_stays_before_a_later_one_that_mostly_repeats_it(bank):
+    job, review = Job(bank, "labels", 0), {1: 1, 2: 1, 3: 1, 4: 0}
+    job.deliver_rows("export", EXPORT)
+    path = job.deliver_rows("review-1", review)
+    job.deliver_rows("review-2", review | {1: 0} | dict.fromkeys(range(10, 14), 0))
+    job.check_values()
+    job.deliver_rows("export", EXPORT | {100: 1})
+    job.move_rows([path], path.with_stem("review-3"))
+    assert job.ingest_values()[1] == 0
+
+
+@mark_open_bug("renamed_review_counts_as_export: the files equal reissued overrides")
+def test_changed_value_wins_over_a_compaction_of_all_reviews_beside_a_new_review(bank):
+    job = Job(bank, "labels", 0)
+    job.deliver_rows("export", EXPORT)
+    paths = [job.deliver_rows("review-1", {1: 1, 2: 1, 3: 0})]
+    paths.append(job.deliver_rows("review-2", {4: 1, 5: 1, 6: 0}))
+    job.check_values()
+    job.deliver_rows("export", EXPORT | {1: 0})
+    job.move_rows(paths, job.directory / "review-3.csv")
+    job.deliver_rows("review-4", {10: 1, 11: 1})
+    assert job.ingest_values()[1] == 0

@@ -134,6 +134,28 @@ def move_alert_to_added_file(job, is_copy):
     yield
 
 
+def append_row_of_next_shard(job, is_copy):
+    """Rewrite the first of two shards, which takes a row that the second still has."""
+    job.deliver_rows("export-0", dict.fromkeys(range(20), 1))
+    job.deliver_rows("export-1", dict.fromkeys(range(20, 40), 1))
+    job.deliver_rows("review", {20: 0})
+    yield
+    job.deliver_rows("export-0", dict.fromkeys(range(21), 1))
+    job.expected[20] = int(not is_copy)
+    yield
+
+
+def move_alert_to_end_of_next_file(job, is_copy):
+    job.deliver_rows("alerts_l1", dict.fromkeys(range(20), 1))
+    job.deliver_rows("alerts_l2", dict.fromkeys(range(20, 40), 1))
+    job.deliver_rows("review", {19: 0})
+    yield
+    job.deliver_rows("alerts_l1", dict.fromkeys(range(19), 1))
+    job.deliver_rows("alerts_l2", dict.fromkeys([*range(20, 40), 19], 1))
+    job.expected[19] = int(not is_copy)
+    yield
+
+
 def rewrite_unread_review(job, is_copy):
     job.deliver_rows("export", EXPORT)
     yield
@@ -153,8 +175,10 @@ CORRECT_HISTORIES = {
     rename_review_to_date_of_export: False,
     move_most_alerts: True,
     move_alert_to_start_of_next_file: True,
+    move_alert_to_end_of_next_file: False,
     move_alert_to_unrelated_name: False,
     move_alert_to_added_file: False,
+    append_row_of_next_shard: False,
     rewrite_unread_review: False,
 }
 

@@ -81,12 +81,16 @@ def test_review_survives_an_erasure_that_moves_one_row_between_renamed_shards(ba
     job.check_values()
 
 
-@pytest.mark.xfail(
+NEW_SHARD = pytest.mark.xfail(
     reason="bank15/shifted_shards_revert_overrides: the moved row counts as new",
     raises=AssertionError,
     strict=True,
 )
-@pytest.mark.parametrize("target", ["new shard", "shard in a later ingest"])
+
+
+@pytest.mark.parametrize(
+    "target", [pytest.param("new shard", marks=NEW_SHARD), "shard in a later ingest"]
+)
 def test_override_survives_if_its_row_moves_to_a_new_or_later_shard(bank, target):
     job = Job(bank, "labels", 0)
     job.deliver_rows("export-0", dict.fromkeys(range(50), 1))

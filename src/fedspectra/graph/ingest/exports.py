@@ -18,7 +18,7 @@ import polars as pl
 from numpy.typing import NDArray
 
 from fedspectra.arrays import UInt64Array
-from fedspectra.graph.ingest.file_series import classify_series
+from fedspectra.graph.ingest.file_series import classify_series, compute_series_name
 from fedspectra.graph.ingest.order_checks import reject_undecided_rows
 from fedspectra.graph.ingest.replacements import (
     COMPLETE_SHARE,
@@ -145,7 +145,7 @@ class _Comparison:
         present, earlier = _Files(rows), _Files(saved)
         previous = {*saved.filter(vanished_at=0)["path_hash"].unique()}
         self._present, self._earlier = present, earlier
-        self._names = _Names(paths)
+        self._paths, self._names = paths, _Names(paths)
         self._unchanged = present.rows.keys() - changed
         self._replaced = frozenset(earlier.rows.keys() - self._unchanged)
         self._changed_count = sum(len(present.rows[file]) for file in changed)
@@ -182,6 +182,7 @@ class _Comparison:
                     replaced.update(sources)
         if not renamed:
             return kinds
+        replaced |= self._find_emptied_shards(renamed, replaced)
         exports = [file for file in renamed if kinds[file] == "export"]
         overrides = classify_replacement(
             self._changed_rows.filter(_is_in("path_hash", renamed)),
@@ -195,6 +196,25 @@ class _Comparison:
             if kind == "copy" or kinds[file] != "undecided":
                 kinds[file] = kind
         return kinds
+
+    def _find_emptied_shards(self, files: list[int], sources: set[int]) -> set[int]:
+        """Return the deleted shards that the samples of `files` missed, if an erasure emptied them.
+
+        They are in the series of `sources`, which has lost at least as many ids as they had.
+        """
+        deleted = self._replaced - self._present.rows.keys()
+        series = {file: compute_series_name(self._paths[file]) for file in deleted}
+        source_series = {series[file] for file in deleted & sources}
+        missed = [file for file in deleted - sources if series[file] in source_series]
+        if not missed:
+            return set()
+        saved = self._saved.filter(vanished_at=0)
+        source_rows = saved.filter(_is_in("path_hash", deleted & sources))
+        added = self._changed_rows.filter(_is_in("path_hash", files))
+        rows = saved.filter(_is_in("path_hash", missed)).join(source_rows, "id_hash", "anti")
+        rows = rows.join(added, "row_hash", "semi")
+        erased_count = source_rows.join(self._rows, "id_hash", "anti")["id_hash"].n_unique()
+        return {*rows["path_hash"]} if len(rows) <= erased_count else set()
 
     def _classify_file(self, file: int, sources: list[int], namesakes: frozenset[int]) -> _Kind:
         if namesakes and not self._has_new_rows(file, namesakes):

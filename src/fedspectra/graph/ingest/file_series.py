@@ -26,6 +26,11 @@ _IDENTIFIER = re.compile(
 _Kind = Literal["export", "copy"]
 
 
+def compute_series_name(name: str) -> str:
+    """Return the path `name` without its numbers and UUIDs."""
+    return _IDENTIFIER.sub("", name)
+
+
 def classify_series(
     rows: pl.DataFrame,
     earlier: pl.DataFrame,
@@ -62,7 +67,7 @@ class _Table:
         exports: Collection[int],
         names: Mapping[int, str],
     ) -> None:
-        patterns = pl.Series([_IDENTIFIER.sub("", name) for name in names.values()])
+        patterns = pl.Series([*map(compute_series_name, names.values())])
         indices = patterns.rank("dense")
         series = pl.col("path_hash").replace_strict(pl.Series([*names], dtype=pl.UInt64), indices)
         self._rows, self._earlier = (each.with_columns(series=series) for each in (rows, earlier))
@@ -86,6 +91,8 @@ class _Table:
     def classify_corrections(self, series: int) -> dict[int, _Kind]:
         """Return the kinds of the new files of `series`, and of an export that they accompany."""
         rows, added = self._rows.filter(series=series), self._added.filter(series=series)
+        if self._is_next_version(added):
+            return dict.fromkeys(added["path_hash"].unique(), "export")
         if rows["key"].is_duplicated().any():
             return dict.fromkeys(self._find_copied_reviews(series), "copy")
         deleted = self._deleted.filter(series=series)
@@ -114,6 +121,25 @@ class _Table:
             is_reissued = self._follows_new_export(added, deleted, export)
             is_reissued |= self._is_edited_with_export(added, deleted, export)
         return dict.fromkeys(added["path_hash"].unique(), "export") if is_reissued else {}
+
+    def _is_next_version(self, added: pl.DataFrame) -> bool:
+        """Return whether `added` follows a new export, and repeats a list that is still kept."""
+        earlier = self._earlier.filter(series=added["series"][0], vanished_at=0)
+        kept = earlier.join(self._deleted, "path_hash", "anti")
+        previous = kept.unique("id_hash", keep="last").join(added, "id_hash", "semi")
+        deleted = self._deleted.filter(series=added["series"][0])
+        if (
+            previous.is_empty()
+            or added["key"].is_duplicated().any()
+            or min(_compute_share(kept, added), _compute_share(deleted, kept)) <= 0.5
+        ):
+            return False
+        export = _select_largest_series(self._rows)
+        return (
+            export.select(pl.max("modified_ns")).item() <= added["modified_ns"].min()
+            and self._follows_new_export(added, previous, export)
+            and not self._contradicts_correction(added, previous, export)
+        )
 
     def _find_copied_reviews(self, series: int) -> list[int]:
         """Return the files that only copy deleted ones, if `series` has successive reviews."""

@@ -40,6 +40,7 @@ from fedspectra.graph.ingest.row_matching import (
     remove_copies,
     select_vanished,
 )
+from fedspectra.graph.ingest.shard_boundaries import match_shifted_rows
 from fedspectra.graph.key_aliases import resolve_aliases, select_aliases
 from fedspectra.protocol.errors import InputError
 from fedspectra.system.files import create_directory, replace_atomically
@@ -126,7 +127,9 @@ class RowHistory:
             earlier = follow_renames(earlier, files, parts, stored)
             earlier = remove_copies(rows, earlier.with_row_index("position"), files)
             rows = match_rows(rows, earlier, files)
-            vanished, rows = select_vanished(rows, earlier), follow_file_order(rows)
+            vanished = select_vanished(rows, earlier)
+            rows = match_shifted_rows(rows, earlier, self._paths)
+            vanished, rows = vanished.join(rows, "position", "anti"), follow_file_order(rows)
             earlier_ns = earlier["modified_ns"].gather(rows["position"])
             rows = rows.with_columns(pl.min_horizontal("modified_ns", earlier_ns.alias("earlier")))
             merged = pl.concat([rows, vanished], how="diagonal")
