@@ -59,3 +59,16 @@ async def test_alarm_is_named_and_a_restore_keeps_every_version(
         await stop_cluster(cluster)
         assert (await restore_cluster(cluster, 100)).version == 1
         await cluster.run_round(101, "a")
+
+
+async def test_replica_that_starts_beside_a_leader_names_the_alarm(tmp_path, monkeypatch):
+    create_flags, quota_flag = process._create_flags, f"--quota-backend-bytes={QUOTA_BYTES}"
+    monkeypatch.setattr(process, "_create_flags", lambda *args: [*create_flags(*args), quota_flag])
+    async with run_cluster(tmp_path, {"a": 1}, 3) as cluster:
+        await exceed_quota(cluster.replicas[0])
+        await wait_for_alarm(cluster)
+        index = next(i for i, each in cluster.replicas.items() if not each.member.is_leader)
+        await cluster.stop_replicas(index)
+        cluster.replicas[index] = replica = Replica(cluster.load_config(index))
+        cluster.tasks[index] = asyncio.create_task(serve_https(replica))
+        await wait_for_alarm(cluster)

@@ -47,6 +47,7 @@ from fedspectra.coordinator.etcd.wal import list_voter_counts
 from fedspectra.coordinator.markers import has_start_record
 from fedspectra.protocol.errors import ConfigurationError
 from fedspectra.protocol.kit import KIT_FILE
+from fedspectra.protocol.status import QUOTA_REASON
 from fedspectra.system.files import is_media_error
 
 logger = logging.getLogger(__name__)
@@ -63,6 +64,7 @@ DAMAGE_RETRY_INTERVAL = 15.0
 UNREADABLE_DATA_TIMEOUT = 15.0
 """How long every read of the member's data must fail with EIO before a rejoin may replace it."""
 _BLOCKED_REASON = "waiting for the voting replicas to elect a leader"
+_QUOTA_ERROR = "database space exceeded"
 _RETAINED_ENTRY_COUNT = 5000
 """etcd sends its database to a follower that lags by more entries."""
 
@@ -255,7 +257,14 @@ class MemberAdmission:
         # The write below vouches for this member only if later decisions count it as a voter.
         self.is_active = data.state.epoch == follow.peer_status.epoch
         self._unresponsive_names.add(follow.peer)
-        members = await self._peers.call_peer(follow.peer, "members", list[ClusterMember])
+        try:
+            members = await self._peers.call_peer(follow.peer, "members", list[ClusterMember])
+        except EtcdUnavailableError as error:
+            if _QUOTA_ERROR not in str(error):
+                raise
+            # The alarm applies to the whole cluster, so every other peer would refuse too.
+            self._unresponsive_names.remove(follow.peer)
+            raise EtcdUnavailableError(QUOTA_REASON) from error
         self._unresponsive_names.remove(follow.peer)
         name, configuration = self._config.name, self._config.configuration.current
         if self._config.address not in configuration.replicas:
