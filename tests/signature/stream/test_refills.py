@@ -115,11 +115,6 @@ def test_parts_that_are_replaced_before_the_incident_closes_restore_trust(bank):
     assert bank.run_steps(2)[-1].trust > 0.98
 
 
-@pytest.mark.xfail(
-    reason="Rows that are appended to an open drop equal those of a source that is always late",
-    raises=AssertionError,
-    strict=True,
-)
 def test_rows_that_are_appended_before_the_incident_closes_restore_trust(tmp_path, monkeypatch):
     bank = run_drop(tmp_path, monkeypatch, append_missing_rows)
     assert bank.run_steps(2)[-1].trust > 0.98
@@ -163,3 +158,46 @@ def test_parts_that_always_arrive_40_minutes_late_are_no_correction(tmp_path, mo
 
     bank = run_drop(tmp_path, monkeypatch, deliver=deliver_parts)
     assert bank.run_steps(8, deliver=deliver_parts)[-1].feed.corrections == ()
+
+
+@pytest.mark.parametrize("lost_evidence", ["part", "stream_state"])
+def test_repeated_batch_of_a_late_source_is_no_correction(tmp_path, monkeypatch, lost_evidence):
+    def deliver_parts(bank, rows):
+        if bank.step == 1:
+            history = bank.get_rows(0).filter(pl.col("timestamp") > HISTORY_END - 3 * 3600)
+            batch = sample_share(history, DROP_RATE).with_columns(pl.col("amount") + 0.01)
+            bank.append_part("late", batch)
+            if lost_evidence == "part":
+                bank.append_part("late", batch.clear())
+            else:
+                bank.restart("stream")
+        bank.append_part(f"part-{bank.step}", rows)
+
+    bank = run_drop(tmp_path, monkeypatch, append_missing_rows, deliver_parts)
+    assert bank.run_steps(2)[-1].feed.corrections == ()
+
+
+def append_and_remove_missing_rows(bank):
+    append_missing_rows(bank)
+    bank.append_part("refill", bank.get_rows(1).clear())
+
+
+@pytest.mark.parametrize("bank", [append_and_remove_missing_rows], indirect=True)
+def test_appended_refill_that_is_removed_again_is_no_correction(bank):
+    assert bank.run_steps(2)[-1].feed.corrections == ()
+
+
+@pytest.mark.xfail(
+    reason="Parts that are appended one at a time equal those of a source that is always late",
+    raises=AssertionError,
+    strict=True,
+)
+def test_parts_that_are_appended_separately_to_an_open_drop_restore_trust(tmp_path, monkeypatch):
+    def append_missing_parts(bank):
+        for step in FAULTY_STEPS:
+            rows = bank.get_rows(step)
+            delivered = sample_share(rows, 1 - DROP_RATE)
+            bank.append_part(f"refill-{step}", rows.join(delivered, rows.columns, "anti"))
+
+    bank = run_drop(tmp_path, monkeypatch, append_missing_parts)
+    assert bank.run_steps(2)[-1].trust > 0.98

@@ -44,6 +44,8 @@ class StreamLog(msgspec.Struct, frozen=True, kw_only=True):
     """Earlier rows may have changed since the feed's corrections were measured."""
     drop_periods: tuple[DropPeriod, ...] = ()
     early_refill: EarlyRefill | None = None
+    backfilled_at: float | None = None
+    """The data time of the last append with an hour or more of old rows."""
     retained_corrections: tuple[RetainedCorrection, ...] = ()
     reload: Reload | None = None
     report: StreamReport = StreamReport()

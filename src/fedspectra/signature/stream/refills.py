@@ -16,8 +16,20 @@ from fedspectra.signature.stream.corrections import (
     list_correctable_incidents,
 )
 from fedspectra.signature.stream.keys import hash_columns
+from fedspectra.signature.stream.reader import probe_times
 from fedspectra.signature.stream.sample import draw_sample
-from fedspectra.signature.stream.slots import DAY_SECONDS
+from fedspectra.signature.stream.slots import DAY_SECONDS, HOUR_SECONDS
+
+_MIN_REFILL_SECONDS = 1.5 * HOUR_SECONDS
+_MAX_BOUNDARY_ERROR = HOUR_SECONDS / 2
+"""An appended refill begins and ends within this many seconds of the period that it fills."""
+_MAX_COUNT_ERROR = 0.4
+"""Its row count differs from the one that the drop's `rate` implies by at most this share."""
+_BACKFILL_LOOKBACK = 4 * DAY_SECONDS
+"""A backfill in this time before a drop shows a late source, also across a long weekend."""
+_MIN_BACKFILL_SECONDS, _MIN_BACKFILL_SHARE = HOUR_SECONDS, 0.1
+_MAX_OVERLAPPING_SHARE = 0.75
+"""A part overlaps others if it has under this share of the rows between its quartiles of time."""
 
 
 class DropPeriod(NamedTuple):
@@ -30,7 +42,7 @@ class DropPeriod(NamedTuple):
 
 
 class EarlyRefill(NamedTuple):
-    """The rows in a sample of `stride` that an open drop has gained from replaced parts."""
+    """The rows in a sample of `stride` that an open drop has gained from corrections."""
 
     started_at: int
     stride: int
@@ -44,14 +56,21 @@ def update_early_refill(
     snapshot: Graph,
     stride: int,
     end: float,
+    backfilled_at: float | None,
 ) -> EarlyRefill | None:
     """Return `refill` with the rows from the onset of the open `drop` to `end` that replaced parts
     have gained or lost from `previous` to `snapshot`. Rows after `end` may still arrive in time.
 
-    Appended parts do not count: they can be those of a source that is always late.
+    An append counts only if it fills that whole period, and neither `backfilled_at`, the time of
+    the last backfill, nor the earlier parts show a source that is always late.
     """
-    is_read_again = not snapshot.new_row_start and previous.snapshot_id != snapshot.snapshot_id
-    if (start := drop.started_at) is None or not is_read_again:
+    if (start := drop.started_at) is None or previous.snapshot_id == snapshot.snapshot_id:
+        return refill
+    if snapshot.new_row_start and (
+        (backfilled_at is not None and backfilled_at >= start - _BACKFILL_LOOKBACK)
+        or not _is_complete_refill(previous, snapshot, start, end, stride, drop.rate)
+        or _has_overlapping_part(previous, start - _BACKFILL_LOOKBACK, stride)
+    ):
         return refill
     if refill is None or refill.started_at != start:
         refill = EarlyRefill(start, stride, 0)
@@ -64,6 +83,50 @@ def update_early_refill(
     if 0 <= added_count <= live_count:
         return refill
     return refill._replace(row_count=refill.row_count + added_count)
+
+
+def has_appended_backfill(snapshot: Graph, end: float) -> bool:
+    """Return whether `snapshot` appends `_MIN_BACKFILL_SECONDS` of rows before the time `end`."""
+    if not snapshot.new_row_start:
+        return False
+    times = probe_times(snapshot, snapshot.new_row_start, snapshot.row_count)
+    old_times = times[times < end]
+    is_large = len(old_times) > _MIN_BACKFILL_SHARE * len(times)
+    return bool(is_large and np.ptp(old_times) >= _MIN_BACKFILL_SECONDS)
+
+
+def _is_complete_refill(
+    previous: Graph, snapshot: Graph, start: int, end: float, stride: int, rate: float
+) -> bool:
+    """Return whether `snapshot` appends the rows that a drop of `rate` lost in `[start, end)`."""
+    if snapshot.time_kind != "instant" or end - start < _MIN_REFILL_SECONDS or not 0 < rate < 1:
+        return False
+    times = probe_times(snapshot, snapshot.new_row_start, snapshot.row_count)
+    times = times[times < end]
+    if not len(times) or max(abs(times.min() - start), end - times.max()) > _MAX_BOUNDARY_ERROR:
+        return False
+    earlier_count = _count_distinct_rows(previous, start, end, stride)
+    added_count = _count_distinct_rows(snapshot, start, end, stride) - earlier_count
+    missing_count = earlier_count * rate / (1 - rate)
+    return abs(added_count - missing_count) < _MAX_COUNT_ERROR * missing_count
+
+
+def _has_overlapping_part(graph: Graph, start: float, stride: int) -> bool:
+    """Return whether a part has `_MIN_BACKFILL_SECONDS` after `start` that others have too."""
+    rows = draw_sample(graph, 0, graph.row_count, stride).transfers
+    assert rows.timestamp is not None
+    all_times = np.sort(rows.timestamp)
+    for first, stop in rows.row.searchsorted([(p.start, p.stop) for p in graph.transfer_parts]):
+        times = rows.timestamp[first:stop]
+        times = np.sort(times[times >= start])
+        if len(times) and times[-1] - times[0] >= _MIN_BACKFILL_SECONDS:
+            quartiles = times[[len(times) // 4, 3 * len(times) // 4]]
+            part_count, total_count = (
+                np.ptp(each.searchsorted(quartiles)) for each in (times, all_times)
+            )
+            if part_count < _MAX_OVERLAPPING_SHARE * total_count:
+                return True
+    return False
 
 
 def list_refillable_drops(incidents: Sequence[Incident], window_start: float) -> list[Incident]:

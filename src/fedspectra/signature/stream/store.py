@@ -33,6 +33,7 @@ from fedspectra.signature.stream.files import LogFiles, StreamLog
 from fedspectra.signature.stream.monitor import StreamMonitor
 from fedspectra.signature.stream.reader import MAX_SAMPLE_ROW_COUNT, describe_columns, probe_times
 from fedspectra.signature.stream.refills import (
+    has_appended_backfill,
     list_refillable_drops,
     measure_refills,
     update_drop_periods,
@@ -141,8 +142,12 @@ class StreamStore:
         periods = update_drop_periods(log.drop_periods, drops, previous, plan.stride, refill)
         if incident and incident.kind == "drop":
             refill = update_early_refill(
-                refill, incident, previous, snapshot, plan.stride, refill_end
+                refill, incident, previous, snapshot, plan.stride, refill_end, log.backfilled_at
             )
+        if refill != log.early_refill:
+            log = replace(log, has_changed_rows=True)
+        if has_appended_backfill(snapshot, refill_end):
+            log = replace(log, backfilled_at=float(refill_end))
         log = replace(log, drop_periods=periods, early_refill=refill)
         log, corrections = _update_corrections(log, snapshot, incidents, window_start)
         # The incident's period does not tell when its copies leave the window.
