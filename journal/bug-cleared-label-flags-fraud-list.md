@@ -38,3 +38,7 @@ baseline follows (`test_separation_has_no_jump_as_cleared_alerts_accumulate`). O
 
 **Open,** an expected failure: `detector14/growing_fraud_list_flagged` and `sixteenth_cleared_account_flagged`. A fraud list is flagged once it has both
 8% of the accounts and 16 labels 0. Without that limit, inverted labels of a segment were missed. Left to try: odds that mark every fraud list.
+
+**Failed attempt** at `detector14/batch_of_cleared_alerts_flagged`. A shuffle keeps the odds, so the separation's baseline was reset whenever they fell.
+On 6 banks with 4 seeds each, flagged healthy batches fell from 24 to 0, and all 24 plain shuffles stayed flagged. But of 48 shuffles that arrived
+together with such a batch, none was flagged, against all before. It was not kept.

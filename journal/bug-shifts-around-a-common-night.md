@@ -41,4 +41,11 @@ it would also excuse a true shift back after a late feed has skipped its backlog
 ## A lost hourly export becomes a shift
 
 If the bank is the median of four staggered hourly feeds, the time waits for its lost export. Its next one leads by the gap, which is a
-`time_shift` without end: 2 of 100 consortia. No fix was attempted.
+`time_shift` without end: 2 of 100 consortia.
+
+**Failed attempt.** A jump and a lead of one period were excused if the feed's last deliveries had each advanced the time. That misses true shifts:
+
+| Of 200 consortia of hourly feeds, with an open `time_shift` | Unchanged | After 1 such delivery | After 12 |
+|---|---|---|---|
+| A lost export | 5 | 0 | 0 |
+| A lasting shift of +1 hour | 156 | 115 | 137 |

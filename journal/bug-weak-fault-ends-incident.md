@@ -13,5 +13,16 @@ The remainder of K8, measured by a model on 4-day streams.
 | 1.5 | 10 | 10 |
 | 0.5 | 60 | 60 |
 
-- **Not tried.** A bank with counter ids, where a weak drop does show in some hours. Reconciliation tests such drops independently.
-- **Test.** `test_drop_that_becomes_weak_stays_an_incident`, a strict xfail.
+- **With counter ids,** a drop of 4 to 7% has `id_gaps` deviations of 1 to 2, which still count as recovery. The incident closes, and can open again.
+- **Attempt.** The recovery gain of `id_gaps` was capped by its deviation `z`. Recorded scores of held-out banks were replayed from every start:
+  4,471 starts at 24 healthy banks, and 1,736 at 9 with a 7% drop. No cap was kept: each is a partial fix, and flags some corrected banks for longer.
+
+| Cap | 7% drop: open after 4 hours | All rows: closes over 30 minutes later | Longest added delay |
+|---|---|---|---|
+| None | 5% | | |
+| `2 (0.75 - z)` | 77% | 2.9% | 145 minutes |
+| `4 (1 - z)` | 63% | 1.2% | 85 minutes |
+| `4 (1.25 - z)`, for errors up to 0.07 | 48% | 0.07% | 40 minutes |
+
+- **Tests.** `test_drop_that_becomes_weak_stays_an_incident` and `test_weak_drop_with_counter_ids_stays_one_incident`, strict xfails.
+  Reconciliation tests such drops independently.
