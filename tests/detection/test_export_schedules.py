@@ -215,6 +215,21 @@ def test_shift_back_is_flagged_until_it_ends_by_day_or_night(period, duration_ho
         assert list_incidents(seed, [period], fault, has_nights=True) == expected, seed
 
 
+def test_lag_of_one_day_that_is_corrected_overnight_leaves_no_open_incident():
+    feeds, fault = create_feeds((8, 18), (8, 18), (8, 18)), create_fault(-DAY, duration=12 * HOUR)
+    assert run_feeds(feeds, Random(0), fault) == [("time_shift", False)]
+
+
+@pytest.mark.parametrize(
+    "day", [pytest.param(1, marks=expect_failure("The only recorded opening is the late one")), 2]
+)
+def test_usual_opening_after_a_late_one_ends_a_corrected_lag(day):
+    feeds, midnight = create_feeds((8, 18), (8, 18), (8, 18)), MIDNIGHT + day * DAY
+    feeds[0].closed_times = range(midnight, midnight + 9 * HOUR)
+    fault = create_fault(-HOUR, midnight + 11 * HOUR, 12 * HOUR)
+    assert run_feeds(feeds, Random(0), fault) == [("time_shift", False)]
+
+
 @expect_failure("Without an earlier opening time, no later one shows whether the lag has lasted")
 def test_shift_back_before_the_first_night_stays_flagged_through_the_evening():
     feeds, fault = (

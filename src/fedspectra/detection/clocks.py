@@ -87,7 +87,8 @@ class FeedClock(Message, frozen=True, kw_only=True, omit_defaults=True):
     shift_counted_at: int | None = None
     """The time of the last report that began a shift, or counted as evidence of it."""
     opening_time: int | None = None
-    """The bank's timestamp at the end of its last routine jump."""
+    """The bank's timestamp at the end of its last routine jump. Its time of day rises by at most
+    `SLOT_SECONDS` per jump."""
     jumped_at: int = 0
     """While `is_shifted`: the time at which the shift began, or `jump` last changed."""
     has_stable_lag: bool = False
@@ -220,6 +221,11 @@ def _compare_opening_time(clock: FeedClock, previous: FeedClock) -> FeedClock:
     clock = replace(clock, has_stable_lag=False)
     if clock.is_shift_latched:
         return replace(clock, is_shift_latched=False, has_routine_jump=True, net_jump=0)
+    if clock.opening_time is not None:
+        # After one late opening, as on a Saturday, the usual one must not look like a lag.
+        delay = (opening_time - clock.opening_time) % _DAY_SECONDS
+        if SLOT_SECONDS < delay < _DAY_SECONDS // 2:
+            opening_time -= delay - SLOT_SECONDS
     return replace(clock, opening_time=opening_time) if clock.has_routine_jump else clock
 
 
@@ -440,6 +446,8 @@ def _track_stable_lag(clock: FeedClock, shift: int, now: int) -> FeedClock:
         clock.opening_time is not None
         and now - clock.jumped_at >= _MIN_STABLE_SECONDS
         and clock.net_jump <= -MIN_SHIFT
+        # No opening time shows the end of a lag of whole days.
+        and (clock.net_jump + MIN_SHIFT) % _DAY_SECONDS > 2 * MIN_SHIFT
         and abs(shift - clock.net_jump) <= _JITTER
     )
     return replace(clock, has_stable_lag=clock.has_stable_lag or is_stable)

@@ -1,5 +1,6 @@
 """The correction of a fault whose period includes closed hours."""
 
+import polars as pl
 import pytest
 
 from tests.signature.stream.running_bank import DAY, FAULTS, TIME, RunningBank
@@ -26,3 +27,16 @@ def test_closed_hours_are_no_remaining_fault(tmp_path, fault):
             bank.write_part(f"part-{step}", rows)
     bank.poll()
     assert bank.run_steps(2)[-1].trust > 0.98
+
+
+def test_gap_of_a_shift_in_quiet_hours_prevents_its_correction(tmp_path):
+    def reduce_quiet_hours(rows):
+        is_quiet = (TIME % DAY).is_between(12 * HOUR, 17 * HOUR, "left")
+        return rows.filter(~is_quiet | (pl.int_range(pl.len()) % 30 == 0))
+
+    bank = RunningBank(tmp_path, prepare_history=reduce_quiet_hours, step_count=160)
+    bank.run_steps(36, reduce_quiet_hours)
+    entries = bank.run_steps(60, lambda rows: FAULTS["shift_ahead"](reduce_quiet_hours(rows)))
+    assert entries[-1].flagged and not bank.run_steps(50)[-1].flagged
+    bank.restart("graphs")
+    assert bank.run_steps(1)[-1].feed.corrections == ()

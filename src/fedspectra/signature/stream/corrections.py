@@ -38,6 +38,8 @@ _MIN_USUAL_LEVEL = 0.9
 """A period with this share of the calendar's rows counts as complete."""
 _MAX_CLOSED_LEVEL, _CLOSED_RADIUS = 0.05, 2
 """A slot is closed if one within this radius has under this share of the calendar's peak."""
+_MIN_MISSING_ROW_COUNT = 15
+"""A gap in which the calendar expects this many rows is not Poisson noise."""
 _MIN_PHANTOM_RATE, _MIN_KNOWN_ROW_COUNT = 0.3, 300
 """Below these, the mix of a period's hours or sampling noise can hide its phantoms."""
 _MAX_PHANTOM_SHARE = 0.15
@@ -129,7 +131,7 @@ def measure_corrections(
             )
             share = max(share, missing_share / max(incident.rate, 0.01))
         if "clock_offset" in incident.evidence and _has_empty_time(
-            history.rows, is_closed, start, end
+            history.rows, state.profile.calendar, start, end
         ):
             share = 1.0
         if share <= MAX_REMAINING_SHARE:
@@ -233,14 +235,20 @@ def _find_closed_slots(rows: Rows, calendar: Calendar | None) -> BoolArray:
     return is_closed
 
 
-def _has_empty_time(rows: Rows, is_closed: BoolArray, start: float, end: float) -> bool:
+def _has_empty_time(rows: Rows, calendar: Calendar | None, start: float, end: float) -> bool:
     """Return whether `rows` leave a slot's time empty in or near the period `start` to `end`.
 
-    Shifted rows are missing from their true time. The slots of `is_closed` do not count. A bank
-    that is that quiet in the others shows no correction.
+    Shifted rows are missing from their true time. A gap in closed hours counts only if `calendar`
+    expects `_MIN_MISSING_ROW_COUNT` rows in it. A bank with gaps in open hours shows no correction.
     """
     times, edges = rows.times, rows.slots.edges
     start, end = start - _SHIFT_MARGIN, min(end + _SHIFT_MARGIN, times[-1])
     times = np.concatenate([[start], times[(times > start) & (times < end)], [end]])
+    if calendar is not None:
+        usual_counts = calendar.select_neighbor_counts(edges, _CLOSED_RADIUS).min(axis=1)
+        missing_counts = np.diff(np.interp(times, edges, np.append(0, np.cumsum(usual_counts))))
+        if (missing_counts[np.diff(times) >= SLOT_SECONDS] >= _MIN_MISSING_ROW_COUNT).any():
+            return True
+    is_closed = _find_closed_slots(rows, calendar)
     closed_seconds = np.interp(times, edges, np.append(0, np.cumsum(np.diff(edges) * is_closed)))
     return bool(start >= end or np.diff(times - closed_seconds).max() >= 0.9 * SLOT_SECONDS)

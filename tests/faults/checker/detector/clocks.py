@@ -127,7 +127,9 @@ class Clock:
         elif self.is_shift_latched:
             self.is_shift_latched, self.is_routine, self.net_jump = False, True, 0
         elif self.is_routine:
-            self.opening_time = closing_time + jump
+            opening_time = closing_time + jump
+            delay = (opening_time - (self.opening_time or opening_time)) % 86_400
+            self.opening_time = opening_time - (delay - 300) * (300 < delay < 43_200)
 
     def latch_shift(self, shift: int) -> None:
         self.is_shifted, self.is_shift_latched, self.last_shift = True, True, self.net_jump
@@ -249,7 +251,8 @@ class Clock:
             if is_changed or not was_shifted:
                 self.jumped_at = now
             elif self.opening_time is not None and now - self.jumped_at >= 7200:
-                self.has_stable_lag |= self.net_jump <= -2700 and abs(shift - self.net_jump) <= 900
+                is_lag = self.net_jump <= -2700 and (self.net_jump + 2700) % 86_400 > 5400
+                self.has_stable_lag |= is_lag and abs(shift - self.net_jump) <= 900
             return
         if is_uncorrected:
             self.interrupted_shift = interrupted
