@@ -7,6 +7,5 @@
 - **Cause.** Only the founder of a tentative restore reported its content. Once east's had taken effect, west was judged by the empty log that it had replaced.
 - **Fix.** Every member of an epoch records and reports a `RestoreSummary`. A pending restore with more stays out, whichever of the two ran first,
   unless the other had `--discard-later-data`. A restore of the running epoch's own data is still cancelled.
-- **Limit.** The summary counts the audit records, because their digests would be in every status. That is exact unless the two logs are of different branches.
 - **Cost.** One more field in `state-extension` and in the status after a restore. The replica stays out until the operator chooses a branch.
 - **Test.** `test_pending_restore_stays_out_only_if_the_running_one_lacks_its_content`.

@@ -177,6 +177,26 @@ async def test_pending_restore_stays_out_only_if_the_running_one_lacks_its_conte
                 assert f"`fedspectra restore` on {peer.config.name}," in decision.reason
 
 
+@pytest.mark.parametrize("indices", [(2, 0), (0, 2)], ids=str)
+async def test_pending_restore_keeps_a_change_of_another_branch(tmp_path, indices):
+    async with run_cluster(tmp_path, {"a": 1}, 3) as cluster:
+        await stop_cluster(cluster, 1)
+        for index in indices:
+            add_saved_record(cluster, index)
+            # Without a replaced log, only the restored content shows the record.
+            shutil.rmtree(cluster.get_data_directory(index) / "etcd")
+            await restore_replica(cluster.load_config(index), None, None)
+        await cluster.start_replicas(0, 1)
+        pending = await read_member_status(cluster, 2)
+        for peer in cluster.replicas.values():
+            assert has_later_data(pending, await peer.member.read_status())
+        await cluster.stop_replicas(0, 1)
+        await restore_replica(cluster.load_config(0), None, None)
+        await follow_advice(cluster)
+        await cluster.start_replicas(0, 1, 2)
+        assert (await get_audit_actions(cluster)).count("renew") == 2
+
+
 async def test_restore_of_the_running_epoch_is_cancelled(tmp_path):
     async with run_cluster(tmp_path, {"a": 1}, 3) as cluster:
         await stop_cluster(cluster)

@@ -41,21 +41,19 @@ UNKNOWN_HISTORY = HistoryIds()
 
 
 class RestoreSummary(NamedTuple):
-    """The part of `RestoredContent` that is small enough for every status of the epoch."""
+    """The part of `RestoredContent` that every member of the epoch reports in its status."""
 
     version_ranges: tuple[tuple[str, int], ...]
-    change_count: int
+    change_digests: frozenset[str]
     lost_amendments: frozenset[str]
     version_floor: int
 
     def includes_content(self, other: "RestoredContent") -> bool:
-        """Return whether the restore had the versions and amendments of `other`, and at least as
-        many audit records."""
-        return (
-            RestoredContent(self.version_ranges).includes_versions(other)
-            and self.change_count >= len(other.change_digests)
-            and not other.kept_amendments & self.lost_amendments
+        """Return whether the restore had the versions, audit records and amendments of `other`."""
+        content = RestoredContent(
+            self.version_ranges, self.change_digests, lost_amendments=self.lost_amendments
         )
+        return content.includes_versions(other) and content.includes_changes(other)
 
 
 class RestoredContent(NamedTuple):
@@ -96,7 +94,7 @@ class RestoredContent(NamedTuple):
     def create_summary(self) -> RestoreSummary:
         """Return what each member of this restore's epoch records of it."""
         return RestoreSummary(
-            self.version_ranges, len(self.change_digests), self.lost_amendments, self.version_floor
+            self.version_ranges, self.change_digests, self.lost_amendments, self.version_floor
         )
 
 
