@@ -6,7 +6,6 @@
   `discarded/` and joined, if the others had been upgraded on empty disks, had been restored by 0.2, or still ran 0.2.
 - **Cause.** They reported no digest of version 0. A member recorded it only at the start of its process, and a restore of 0.2 records no `origin`.
 - **Fix.** Once a replica has caught up, it records its chain's root as `root_digest`, or as the `origin` of a restore that has none. This only adds a veto.
-- **Still open.** Replicas that run 0.1 or 0.2 report no root. Refusing all of them would end every rolling upgrade. The start decision would have to fetch
-  their version 0 instead, which was not attempted. The expected failure is `test_real_disk_does_not_follow_a_second_history_on_release_0_2`.
+  Replicas that run 0.1 or 0.2 report no root: see [bug-real-disk-joins-earlier-release.md](bug-real-disk-joins-earlier-release.md).
 - **Cost.** Data of 0.1 or 0.2 that cannot show its root now stays out of those releases' restores too.
 - **Tests.** `test_joined_member_reports_the_root_without_a_restart` and `test_restore_without_an_origin_takes_the_root_of_its_chain`.

@@ -16,6 +16,7 @@ from fedspectra.coordinator.etcd.root_header import record_root_digest
 from fedspectra.coordinator.etcd.start_rule import DEFAULT_CLUSTER_TOKEN
 from fedspectra.coordinator.etcd.status import UNKNOWN_HISTORY, EpochPosition, MemberStatus
 from fedspectra.coordinator.etcd.storage import open_member_storage
+from fedspectra.coordinator.etcd.wal import NO_LOG, LogPosition
 from fedspectra.coordinator.restore.procedure import restore_replica
 from tests.coordinator.cluster import run_cluster
 from tests.coordinator.etcd.test_small_quorums import (
@@ -181,14 +182,35 @@ async def test_restore_without_an_origin_takes_the_root_of_its_chain(tmp_path):
     assert not has_later_data(second_status, restored)
 
 
-@pytest.mark.xfail(
-    reason="real_disk_joins_unnamed_history: a replica that runs release 0.2 reports no history",
-    raises=AssertionError,
-    strict=True,
+LEADING = MemberStatus(is_voting=True, has_leader=True)
+STOPPED = MemberStatus(position=LogPosition(2, 10))
+HEADER_PATH, BLOB_PATH = "/v1/versions/0/header", "/peer/blobs/real"
+
+
+@pytest.mark.parametrize(
+    ("status", "digests", "expected_reason"),
+    [
+        (LEADING, {HEADER_PATH: "real"}, None),
+        (LEADING, {HEADER_PATH: "second", BLOB_PATH: "real"}, "is of another history"),
+        (LEADING, {BLOB_PATH: "real"}, None),
+        (LEADING, {}, "may run another history"),
+        (STOPPED, {BLOB_PATH: "real"}, None),
+        (STOPPED, {}, "may run another history"),
+        (replace(STOPPED, full_quorum_position=NO_LOG, root_digest="real"), {}, None),
+        (replace(LEADING, epoch=1), {}, None),
+        (replace(LEADING, epoch=1), {HEADER_PATH: "second"}, "is of another history"),
+    ],
 )
-def test_real_disk_does_not_follow_a_second_history_on_release_0_2():
-    real_status = replace(create_status(create_data(10, epoch=0)), root_digest="real")
-    released = MemberStatus(is_voting=True, has_leader=True)
-    statuses = {"0": real_status, "1": released, "2": released}
-    decision = decide_start("0", statuses, create_configuration(3), awaits_silent_replicas=False)
-    assert isinstance(decision, Wait)
+async def test_one_peer_must_show_the_root_beside_an_earlier_release(
+    status, digests, expected_reason
+):
+    class Peers:
+        async def fetch_content_digest(self, name, path):
+            return digests.get(path) if name == "1" else None
+
+    check = root_header.check_earlier_release_roots(Peers(), "real", {"1": status, "2": STOPPED})
+    if expected_reason is None:
+        await check
+    else:
+        with pytest.raises(EtcdUnavailableError, match=expected_reason):
+            await check

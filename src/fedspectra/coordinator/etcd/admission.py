@@ -34,6 +34,7 @@ from fedspectra.coordinator.etcd.peers import PeerClient
 from fedspectra.coordinator.etcd.process import create_cluster_flags
 from fedspectra.coordinator.etcd.restore_rule import complete_restored_state, has_lost_second_voter
 from fedspectra.coordinator.etcd.revision_check import check_confirmed_digest, check_history
+from fedspectra.coordinator.etcd.root_header import check_earlier_release_roots
 from fedspectra.coordinator.etcd.standalone import serve_database_copy
 from fedspectra.coordinator.etcd.start_rule import select_cluster_token
 from fedspectra.coordinator.etcd.status import (
@@ -126,6 +127,12 @@ class MemberAdmission:
         if (state := complete_restored_state(data, statuses.values())) != data.state:
             await asyncio.to_thread(self._storage.write_state, state)
             data = data._replace(state=state)
+        if state.root_digest and not state.epoch and not isinstance(decision, Wait | Bootstrap):
+            try:
+                await check_earlier_release_roots(self._peers, state.root_digest, statuses)
+            except EtcdUnavailableError:
+                self._unresponsive_names.clear()
+                raise
         blocking_names: tuple[str, ...] = ()
         if isinstance(decision, Unblock):
             if time.monotonic() - self._unblocked_at < BLOCKED_TIMEOUT * (

@@ -95,12 +95,17 @@ def decide_start(
     statuses = {other: status for other, status in statuses.items() if other not in other_names}
     decision = _decide_within_history(name, statuses, configuration, awaits_silent_replicas)
     if can_be_overwritten or (other_names and isinstance(decision, Wait)):
-        return Wait(
-            f"the etcd data of {', '.join(sorted(other_names))} is of another history than this "
-            "replica's, as after a start on empty disks. Start each replica on its real data "
-            "directory; if that is lost, the consortium needs `fedspectra restore`"
-        )
+        return Wait(describe_other_history(other_names))
     return decision
+
+
+def describe_other_history(names: Collection[str]) -> str:
+    """Return the waiting reason of a replica whose peers `names` have another history."""
+    return (
+        f"the etcd data of {', '.join(sorted(names))} is of another history than this "
+        "replica's, as after a start on empty disks. Start each replica on its real data "
+        "directory; if that is lost, the consortium needs `fedspectra restore`"
+    )
 
 
 def can_replace_unreadable_data(

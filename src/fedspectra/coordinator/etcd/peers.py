@@ -18,6 +18,7 @@ from fedspectra.coordinator.etcd.gateway import (
 from fedspectra.coordinator.etcd.status import MemberStatus
 from fedspectra.coordinator.http.messages import Request, Response, create_json_response
 from fedspectra.coordinator.http.server import RequestHandler
+from fedspectra.protocol.base import Digest, compute_digest
 from fedspectra.protocol.kit import ReplicaAddress
 from fedspectra.protocol.wire import decode_reply
 
@@ -122,6 +123,17 @@ class PeerClient:
         if response.status != 200:
             raise EtcdUnavailableError(f"replica {name}: {response.body.decode(errors='replace')}")
         return decode_reply(response.body, reply_type)
+
+    async def fetch_content_digest(self, name: str, path: str) -> Digest | None:
+        """Return the digest of the body that replica `name` serves at `path`, or else None."""
+        try:
+            async with asyncio.timeout(STATUS_TIMEOUT):
+                response = await self._pools[name].send_request(
+                    "GET", path, inactivity_timeout=STATUS_TIMEOUT
+                )
+        except OSError:
+            return None
+        return compute_digest(response.body) if response.status == 200 else None
 
     async def call_peers(
         self,
