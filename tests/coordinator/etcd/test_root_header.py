@@ -214,3 +214,17 @@ async def test_one_peer_must_show_the_root_beside_an_earlier_release(
     else:
         with pytest.raises(EtcdUnavailableError, match=expected_reason):
             await check
+
+
+@pytest.mark.xfail(
+    reason="real_disk_joins_unnamed_history: release 0.2 serves no header until it is ready",
+    raises=pytest.fail.Exception,
+    strict=True,
+)
+async def test_real_disk_stays_out_of_an_unready_second_history_with_copies_of_its_files():
+    class Peers:
+        async def fetch_content_digest(self, name, path):
+            return "real" if path == BLOB_PATH else None
+
+    with pytest.raises(EtcdUnavailableError):
+        await root_header.check_earlier_release_roots(Peers(), "real", {"1": STOPPED, "2": STOPPED})
