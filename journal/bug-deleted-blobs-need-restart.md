@@ -10,3 +10,6 @@
   which reads and the scrub fetch from the peers.
 - **Cost.** Eight more `stat` calls every 0.5 s. The exit is a restart, which halts 3 replicas while another is gone.
 - **Tests.** The last two in `tests/coordinator/test_emptied_directory.py`.
+
+A model testing this fix removed the empty `lost/` of a working replica while another was down, and the exit halted the cluster
+(`core18/deleted_empty_directory_halts`). `lost/` and `staging/` hold no committed file, and are now created again without an exit.

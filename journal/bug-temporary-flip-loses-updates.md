@@ -19,7 +19,7 @@ Predicted by a model fixing [the lasting flip](bug-running-flip-forks-history.md
   comparison of `member-removal` during a rejoin, whose `version` has no verified operand.
 - **Cost.** Twice the comparisons in a transaction that succeeds, and up to four times in one that fails, without another request. The diverged
   replica answers nothing until its next comparison of digests ends it, within 30 s. A flipped `version` now also fails transactions on that member.
-  Nested transactions have run only on etcd 3.4.23. No stored value has changed.
+  Nested transactions have run on etcd 3.4.23, and in one recorded history on 3.5.16. No stored value has changed.
 - **Tests.** The last six in `tests/coordinator/storage/test_guard_check.py`; that of an upgrade is expected to fail.
   The expected failure that they replace built its own
   condition; its successor uses the store's.

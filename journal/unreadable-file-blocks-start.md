@@ -26,3 +26,7 @@
 - **Open,** an expected failure in `test_only_its_own_cluster_replaces_unreadable_data`. Without a readable id, the data could be the real history
   beside peers that began a second one. That holds if both parts are unreadable, or the state is and no peer records a random token, as in a
   cluster that 0.1 or 0.2 created. A blob without another copy also blocks the start.
+
+**The timeout is now 5 minutes.** A model testing the rejoin made every read of a WAL fail for 27 s, and then emptied a second disk
+(`core18/temporary_read_error_then_lost_disk`). The first replica had given up its intact data, so commits halted, without loss. The timeout now exceeds
+the usual failover of a storage system. A longer outage followed by a lost disk still needs a restore, and a bad sector costs 5 minutes.

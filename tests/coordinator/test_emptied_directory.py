@@ -33,7 +33,7 @@ async def test_replica_exits_and_rejoins_after_its_directory_is_emptied(tmp_path
         assert (await cluster.run_round(1, "a")).version == 2
 
 
-@pytest.mark.parametrize("name", ["blobs", "staging"])
+@pytest.mark.parametrize("name", ["blobs", "segments"])
 async def test_replica_exits_and_recovers_after_a_subdirectory_is_deleted(tmp_path, name):
     async with run_cluster(tmp_path, {"a": 1}, replica_count=3) as cluster:
         manifest = await cluster.run_round(0, "a")
@@ -52,6 +52,11 @@ async def test_replica_exits_and_recovers_after_a_subdirectory_is_deleted(tmp_pa
 def test_every_subdirectory_of_the_store_is_monitored(tmp_path):
     disk = DiskStore(tmp_path / "data")
     for directory in list((tmp_path / "data").rglob("*")):
+        if directory.name in ("lost", "staging"):
+            directory.rmdir()
+            assert not disk.list_missing_directories()
+            assert directory.is_dir()
+            continue
         assert not disk.list_missing_directories()
         directory.rename(tmp_path / "deleted")
         assert min(disk.list_missing_directories()) == directory

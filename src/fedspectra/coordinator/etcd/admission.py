@@ -62,7 +62,7 @@ BLOCKED_TIMEOUT = 2.0
 It grows with each failed run of etcd, so that slow machines cannot stop each other forever."""
 DAMAGE_RETRY_INTERVAL = 15.0
 """How long etcd's reports of damage keep a member stopped. Their cause may have been temporary."""
-UNREADABLE_DATA_TIMEOUT = 15.0
+UNREADABLE_DATA_TIMEOUT = 300.0
 """How long every read of the member's data must fail with EIO before a rejoin may replace it."""
 _BLOCKED_REASON = "waiting for the voting replicas to elect a leader"
 _QUOTA_ERROR = "database space exceeded"

@@ -14,6 +14,7 @@ import re
 import time
 import uuid
 from collections.abc import Container, Iterable, Sequence
+from contextlib import suppress
 from pathlib import Path
 
 import xxhash
@@ -118,7 +119,15 @@ class DiskStore:
                 (data_directory / name).chmod(0o700)
 
     def list_missing_directories(self) -> set[Path]:
-        """Return the subdirectories that were deleted. Any other error of `stat` is ignored."""
+        """Return the subdirectories that were deleted. Any other error of `stat` is ignored.
+
+        `lost/` and `staging/` hold no committed file, so they are created again instead.
+        """
+        for directory in (self._lost_directory, self._staging_directory):
+            with suppress(OSError):
+                self._blob_directory.stat()  # An emptied data directory must stay empty.
+                directory.mkdir(0o700)
+                sync_directory(directory.parent)
         missing = set()
         for directory in self._directories:
             try:
