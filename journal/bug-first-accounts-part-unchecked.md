@@ -11,3 +11,6 @@
 - **Cost.** An export in which a tenth of the accounts only look like others needs `id_matching = "exact"`, as it did in two files. A first ingest
   of 10M text ids with `account_updates` took 10.3 to 11.2 s, against 7.6 to 15.1 s (three runs each, 2 threads, a busy machine; the 15.1 s run was the first).
 - **Test.** `tests/graph/test_misspelled_ids.py::test_misspelled_updates_are_refused_however_the_accounts_are_cut`.
+
+A model testing this fix found that it refused an export with the sub-account `1-1` and the account `11`. Within one part, only ids with
+equal numbers of fields are now compared. An update that has lost its separator gives the same file, and stays an expected failure.

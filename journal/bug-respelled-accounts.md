@@ -10,3 +10,9 @@
   Parts that did not fit the held accounts are read again once the stored accounts change.
 - **Cost.** A lookup of 4,096 ids per replacement. A bank that changes its spelling must also replace its transfers, as a first ingest requires.
 - **Test.** `tests/graph/test_misspelled_ids.py::test_accounts_that_respell_the_stored_ids_are_held`.
+
+**Corrected** after a model tested this fix. The sample was the two ends of one batch, and ignored the transfers: it held a table whose last
+1% had been corrected, and missed respelled shards. One counterparty with the new spelling switched the check off. The check now samples the
+endpoints of 1,024 stored transfers. It holds the table if a tenth of them lose their account to another spelling, and fewer gain one.
+
+**Open,** an expected failure: other inner padding under loose matching. The store has those ids without their fields. No fix was attempted.

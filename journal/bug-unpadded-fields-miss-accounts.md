@@ -19,3 +19,7 @@
 - **Cost.** A first ingest of 10M ids of three fields under loose matching took 11.1 to 11.6 s, against 8.8 to 10.9 s (three runs each, 2 threads, a busy
   machine). As under default matching, accounts without separators, such as `300001628`, give no widths.
 - **Test.** `tests/graph/test_misspelled_ids.py::test_loose_matching_refuses_only_other_padding`.
+
+A model testing this fix found that one account `CASH-1` lowered the minimum width, so that `2000-01` was refused beside `200-01`. The
+padded id must now also be an account's id as it was written, up to case and a uniform separator. That costs a scan of the aliases if a sample
+has a candidate. Beside such an account, unpadded ids are still missed.

@@ -295,7 +295,7 @@ def test_misspelled_updates_in_the_first_accounts_part_are_refused(tmp_path):
 @pytest.mark.parametrize("seed", range(12))
 def test_misspelled_updates_are_refused_however_the_accounts_are_cut(tmp_path, seed):
     generator = np.random.default_rng(seed)
-    patterns = [("{:08}", "{}"), ("AB{}", "ab{}"), ("30-{:06}-8", "30-{}-8"), ("7-{}", "7{}")]
+    patterns = [("{:08}", "{}"), ("AB{}", "ab{}"), ("30-{:06}-8", "30-{}-8"), ("7-{}", "7/{}")]
     numbers = generator.choice(50_000, 300, replace=False)
     ids = pl.Series([each.format(number) for each in patterns[seed % 4] for number in numbers])
     cuts = [0, *sorted(generator.choice(np.arange(1, 600), seed % 3, replace=False)), 600]
@@ -321,8 +321,9 @@ def test_misspelled_updates_in_a_later_chunk_of_the_first_part_are_refused(tmp_p
             [f"{number:0{width}}" for width in (1, 4) for number in range(99)],
             {"id_matching": "exact"},
         ),
+        ([*map(str, range(1000)), *(f"{n}-{m}" for n in range(1, 99) for m in (1, 2))], {}),
     ],
-    ids=["few", "base62", "branches", "exact"],
+    ids=["few", "base62", "branches", "exact", "sub-accounts"],
 )
 def test_distinct_accounts_with_similar_ids_in_one_part_are_read(tmp_path, ids, options):
     graph = ingest_ids(tmp_path, [ids * 2], ids[:3], account_updates=True, **options)
@@ -437,3 +438,53 @@ def test_all_tables_can_change_their_spelling_in_any_order(tmp_path, order):
                 store.ingest(source)
     graph = store.get_latest()
     assert (store.read_problems(), graph.node_count, graph.labels.sum()) == ((), 100, 100)
+
+
+@pytest.mark.parametrize("transfer_count", [0, 100])
+def test_respelled_accounts_without_stored_transfers_are_read(tmp_path, transfer_count):
+    ids = create_padded_ids(1000, 1000)
+    accounts = pl.concat([ids[:500], ids[500:].str.strip_chars_start("0")])
+    ingest_replacements(tmp_path, accounts=accounts, transfers=ids[:transfer_count])
+    graph, problems = ingest_replacements(tmp_path, accounts=ids)
+    assert (problems, graph.snapshot) == ((), 2)
+
+
+def test_respelled_accounts_are_held_beside_a_counterparty_with_the_new_spelling(tmp_path):
+    ids = create_padded_ids(1000, 1000)
+    ingest_replacements(tmp_path, accounts=ids, transfers=[*ids, "123"])
+    _, (problem,) = ingest_replacements(tmp_path, accounts=ids.str.strip_chars_start("0"))
+    assert "another spelling" in problem.message
+
+
+def test_loose_matching_reads_new_sub_accounts_beside_an_unpadded_ledger_account(tmp_path):
+    parts = [["CASH-1", "200-01"], ["2000-01"]]
+    graph = ingest_ids(tmp_path, parts, parts[0], id_matching="loose", account_updates=True)
+    assert graph.account_count == 3
+
+
+@pytest.mark.xfail(
+    reason="first_accounts_part_unchecked: the ids equal an export with sub-accounts",
+    raises=pytest.fail.Exception,
+    strict=True,
+)
+def test_updates_without_their_separator_are_refused_in_their_accounts_part(tmp_path):
+    ids = [f"{number}{separator}1" for separator in ("-", "") for number in range(1, 100)]
+    with pytest.raises(InputError, match="another spelling"):
+        ingest_ids(tmp_path, [ids], ids[:50], account_updates=True)
+
+
+@pytest.mark.xfail(
+    reason="respelled_accounts: stored loose ids have no fields",
+    raises=pytest.fail.Exception,
+    strict=True,
+)
+def test_accounts_with_other_inner_padding_are_held_under_loose_matching(tmp_path):
+    ids = pl.Series([f"30-{number:06}-8" for number in range(20)])
+    paths = {table: tmp_path / f"{table}.parquet" for table in ("accounts", "transfers")}
+    store, source = GraphStore(tmp_path / "store"), BankSource(**paths, id_matching="loose")
+    pl.DataFrame({"account_id": ids}).write_parquet(paths["accounts"])
+    pl.DataFrame({"src": ids, "dst": ids}).write_parquet(paths["transfers"])
+    store.ingest(source)
+    pl.DataFrame({"account_id": ids.str.replace("-0000", "-")}).write_parquet(paths["accounts"])
+    with pytest.raises(InputError, match="another spelling"):
+        store.ingest(source)

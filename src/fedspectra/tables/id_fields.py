@@ -45,3 +45,9 @@ def pad_inner_fields(text: str, widths: FieldWidths) -> str:
         for index, field in enumerate(fields)
     )
     return ID_FIELD.sub(lambda _: next(padded), text)
+
+
+def list_separator_variants(text: str) -> list[str]:
+    """Return `text` with its own and with each common separator, in its own and in either case."""
+    variants = [text, *(separator.join(ID_FIELD.findall(text)) for separator in "-/._ ")]
+    return [each for variant in variants for each in (variant, variant.upper(), variant.lower())]

@@ -4,6 +4,7 @@ import dataclasses
 import secrets
 from collections.abc import Collection, Iterable
 from functools import reduce
+from typing import NamedTuple
 
 import numpy as np
 import polars as pl
@@ -15,8 +16,9 @@ from fedspectra.graph.index.account_rows import AccountRows
 from fedspectra.graph.index.node_table import NodeTable
 from fedspectra.graph.ingest.account_updates import apply_updates
 from fedspectra.graph.ingest.batches import AccountBatch, LabelBatch, TransferBatch
+from fedspectra.graph.key_aliases import select_aliases
 from fedspectra.graph.row_summary import RowSummary
-from fedspectra.graph.storage.account_ids import view_id_batch
+from fedspectra.graph.storage.account_ids import AccountIds, view_id_batch
 from fedspectra.graph.storage.arrays import ArrayStorage
 from fedspectra.graph.storage.layout import (
     READER_VERSION,
@@ -35,6 +37,13 @@ MAX_NODE_COUNT = 2**31 - 1
 MAX_BANK_CODE_COUNT = 2**16 - 1
 MAX_TRANSFER_COUNT = 2**31 - 1
 """Half the range of a row index: the rest is for expired rows and the rows of an overlay."""
+
+
+class EndpointSample(NamedTuple):
+    """Sampled endpoints: the ids of those that are accounts, and the node keys of the others."""
+
+    account_ids: pl.Series
+    external_keys: NDArray[np.uint64]
 
 
 class SnapshotBuilder:
@@ -96,6 +105,30 @@ class SnapshotBuilder:
         content = self._storage.load_array(self.accounts.ids)[ends[index] : ends[index + 1]]
         ids = view_id_batch(content)
         return pl.concat([pl.Series(ids[: count // 2]), pl.Series(ids[-count // 2 :])])
+
+    def find_account_aliases(self, keys: NDArray[np.uint64]) -> NDArray[np.bool_]:
+        """Return whether each of `keys` is that of an account's id before loose matching."""
+        if self.accounts is None or self.accounts.aliases is None:
+            return np.zeros(len(keys), np.bool_)
+        aliases = self._storage.load_array(self.accounts.aliases).reshape(-1, 2)
+        return np.isin(keys, select_aliases(aliases, keys)[:, 0])
+
+    def sample_stored_endpoints(self, row_count: int) -> EndpointSample | None:
+        """Return the endpoints of up to `row_count` transfers, or None if a table has no rows."""
+        accounts, transfers, load_array = self.accounts, self.transfers, self._storage.load_array
+        if not (accounts and accounts.nodes.length and transfers and transfers.row_count):
+            return None
+        size = min(row_count, transfers.row_count)
+        rows = np.random.default_rng(0).choice(transfers.row_count, size, replace=False)
+        rows += transfers.expired_count
+        nodes = np.concatenate(
+            [load_array(transfers.columns[role])[rows] for role in ("src", "dst")]
+        )
+        keys = load_array(self._node_keys)[nodes]
+        is_account = self.find_accounts(keys)
+        ids = AccountIds(load_array(accounts.ids), load_array(accounts.id_batch_ends))
+        account_rows = self._account_rows.values[nodes[is_account]].astype(np.int64)
+        return EndpointSample(ids.read_ids(account_rows), keys[~is_account])
 
     def load_label_keys(self) -> NDArray[np.uint64]:
         """Return the node key of each row so far of the labels table."""

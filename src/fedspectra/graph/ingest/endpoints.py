@@ -11,13 +11,18 @@ import numpy as np
 import polars as pl
 from numpy.typing import NDArray
 
-from fedspectra.graph.ingest.builder import SnapshotBuilder
+from fedspectra.graph.ingest.builder import EndpointSample, SnapshotBuilder
 from fedspectra.graph.ingest.new_accounts import NewAccountSample
 from fedspectra.graph.ingest.problems import EndpointError
 from fedspectra.tables.chunks import Chunk
 from fedspectra.tables.context import Formats
 from fedspectra.tables.conversion import CASH_PREFIX
-from fedspectra.tables.id_fields import ID_FIELD, pad_inner_fields, parse_field_widths
+from fedspectra.tables.id_fields import (
+    ID_FIELD,
+    list_separator_variants,
+    pad_inner_fields,
+    parse_field_widths,
+)
 from fedspectra.tables.identifiers import normalize_loose_ids
 from fedspectra.tables.keys import compute_node_keys
 from fedspectra.tables.routing import canonicalize_qualified_ids
@@ -78,7 +83,13 @@ class EndpointChecker:
             estimate.check_share(origin, kind, _MIN_ROW_COUNT if kind in ("src", "dst") else 1)
         is_qualified = bool(self._options.columns.get("account_bank"))
         respelled = self._new_accounts.list_respelled(is_qualified=is_qualified)
-        misspelled = [pair for pair in respelled if not _have_different_fields(*pair)]
+        misspelled = [
+            pair
+            for pair in respelled
+            if not _have_different_fields(*pair)
+            # The sub-account 1-1 and the account 11 are both valid in one export.
+            if len({len(ID_FIELD.findall(text)) for text in pair}) == 1
+        ]
         if len(misspelled) >= _MIN_ROW_COUNT:
             share = self._new_accounts.estimate_share(len(misspelled))
             if share >= _MIN_SHARE:
@@ -134,21 +145,19 @@ class EndpointChecker:
             ids = chunk.frame["account_id"]
             self._new_accounts.add_ids(ids.filter(~self._find_accounts(ids)), len(ids))
 
-    def check_replaced_accounts(self, earlier_ids: pl.Series, node_count: int, origin: str) -> None:
-        """Raise `EndpointError` if the accounts respell a tenth of the replaced `earlier_ids`.
+    def check_replaced_accounts(self, stored: EndpointSample, origin: str) -> None:
+        """Raise `EndpointError` if the new accounts respell a tenth of the `stored` endpoints.
 
-        A spelling among the first `node_count` nodes is right: the stored transfers have it.
+        Accounts that gain at least as many of those endpoints as they lose are a correction.
         """
         if not self.has_accounts() or self._options.id_matching:
             return
-        pairs = self._find_misspelled(earlier_ids.to_frame("id"))
+        pairs = self._find_misspelled(stored.account_ids.to_frame("id"))
         pairs = [pair for pair in pairs if not _have_different_fields(*pair)]
-        share = len(pairs) / len(earlier_ids)
-        if len({*pairs}) < _MIN_ROW_COUNT or share < _MIN_SHARE:
-            return
-        keys = compute_node_keys(pl.Series([new for _, new in pairs]))
-        if (self._builder.node_table.find_nodes(keys) >= node_count).all():
-            raise _create_spelling_error(origin, "stored account", pairs, share)
+        share = len(pairs) / (len(stored.account_ids) + len(stored.external_keys))
+        gained_count = np.count_nonzero(self._builder.find_accounts(stored.external_keys))
+        if len({*pairs}) >= _MIN_ROW_COUNT and share >= _MIN_SHARE and len(pairs) > gained_count:
+            raise _create_spelling_error(origin, "stored endpoint", pairs, share)
 
     def has_accounts(self) -> bool:
         """Return whether the builder has an account that a further part could update."""
@@ -213,8 +222,22 @@ class EndpointChecker:
             [self._split_bank(text)[0] for text in ids.cast(pl.String)], dtype=pl.String
         )
         is_account = self._find_accounts(prefixes + normalize_loose_ids(padded))
-        pairs = compress(zip(exact_ids, padded, strict=True), is_account)
-        return [pair for pair in pairs if _differ_in_inner_padding(*pair)]
+        candidates = [
+            (prefix, text, new)
+            for prefix, text, new in compress(
+                zip(prefixes, exact_ids, padded, strict=True), is_account
+            )
+            if _differ_in_inner_padding(text, new)
+        ]
+        if not candidates:
+            return []
+        # The loose key of 2000-1 is also that of 200-01, so the fields must be an account's too.
+        spellings = [
+            prefix + each for prefix, _, new in candidates for each in list_separator_variants(new)
+        ]
+        is_written = self._builder.find_account_aliases(compute_node_keys(pl.Series(spellings)))
+        is_confirmed = is_written.reshape(len(candidates), -1).any(axis=1)
+        return [(text, new) for _, text, new in compress(candidates, is_confirmed)]
 
     def _split_bank(self, text: str) -> tuple[str, str]:
         """Return the "BANK/" of a bank-qualified id, or "", and the rest of `text`."""

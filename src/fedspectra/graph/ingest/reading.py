@@ -6,11 +6,10 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, nullcontext
 
 import numpy as np
-import polars as pl
 import pyarrow as pa
 from msgspec.structs import replace
 
-from fedspectra.graph.ingest.builder import SnapshotBuilder
+from fedspectra.graph.ingest.builder import EndpointSample, SnapshotBuilder
 from fedspectra.graph.ingest.capacity import check_capacity, estimate_row_count
 from fedspectra.graph.ingest.changes import (
     IngestedSource,
@@ -37,7 +36,7 @@ from fedspectra.tables.table import Table
 
 _LARGE_INPUT_BYTES = 1 << 23
 """A smaller input is read by persistent threads, because thread start-up would dominate."""
-_REPLACED_SAMPLE_SIZE = 4096
+_REPLACED_SAMPLE_SIZE = 1024
 
 _append_pool = ThreadPoolExecutor(3, "append")
 
@@ -55,10 +54,9 @@ def apply_change(
     `stored` has the parts that `change` copies, and `histories` the tables whose row order matters.
     Parts that prove invalid are recorded in `plan`, which can raise `PlanChangedError`.
     """
-    replaced_ids, node_count = None, builder.node_table.node_count
+    endpoints = None
     if not change["accounts"].kept:
-        if builder.accounts and builder.accounts.nodes.length:
-            replaced_ids = builder.sample_account_ids(_REPLACED_SAMPLE_SIZE)
+        endpoints = builder.sample_stored_endpoints(_REPLACED_SAMPLE_SIZE)
         builder.remove_accounts()
     if not change["labels"].kept:
         builder.labels = None
@@ -88,23 +86,17 @@ def apply_change(
         ingested = []
         for name, table in tables.items():
             ingested.append(readers[name].add_parts(results, counts[name], advisor))
-            if name == "accounts" and replaced_ids is not None:
-                _check_replaced_accounts(builder, plan, table, replaced_ids, node_count)
+            if name == "accounts" and endpoints is not None:
+                _check_replaced_accounts(builder, plan, table, endpoints)
     return IngestedSource(plan.ingested.options, *ingested)
 
 
 def _check_replaced_accounts(
-    builder: SnapshotBuilder,
-    plan: IngestPlan,
-    table: Table,
-    earlier_ids: pl.Series,
-    node_count: int,
+    builder: SnapshotBuilder, plan: IngestPlan, table: Table, endpoints: EndpointSample
 ) -> None:
-    """Hold the accounts `table` and raise `PlanChangedError` if it respells the `earlier_ids`."""
+    """Hold the accounts `table` and raise `PlanChangedError` if it respells the `endpoints`."""
     try:
-        EndpointChecker(builder, table, {}).check_replaced_accounts(
-            earlier_ids, node_count, table.parts[0].name
-        )
+        EndpointChecker(builder, table, {}).check_replaced_accounts(endpoints, table.parts[0].name)
     except EndpointError as error:
         plan.hold_table(describe_error("accounts", None, error))
         raise PlanChangedError from error
