@@ -144,7 +144,8 @@ def _plan_repair(
     if _is_stream(snapshot, previous, latest):
         ranges, trusted = locate_incidents(snapshot, incidents), None
         is_affected = latest.is_open or any(ranges)
-        growth = latest.is_open and int(math.log(len(ranges[-1]) + 1, _REFIT_GROWTH))
+        open_rows = locate_incidents(snapshot, [open_incident])[0] if open_incident else ranges[-1]
+        growth = latest.is_open and int(math.log(len(open_rows) + 1, _REFIT_GROWTH))
         extent = growth, snapshot.full_read_id
         current = graphs.current.repair if graphs.current else None
         fit_repair = partial(repair_stream, snapshot, incidents, *model, current, open_incident)

@@ -195,3 +195,12 @@ def test_trust_returns_with_the_true_rows_of_a_weak_fault(tmp_path, fault, share
     (bank.parts / "moved.parquet").unlink()
     replace_parts(bank, range(5, 75))
     assert bank.run_steps(2)[-1].trust > 0.99
+
+
+def test_replacement_with_another_fault_is_no_correction(tmp_path):
+    bank = run_fault(tmp_path, "duplicate")
+    bank.run_steps(20)
+    for step in FAULTY_STEPS:
+        bank.write_part(f"part-{step}", FAULTS["amount_scale"](bank.get_rows(step)))
+    bank.poll()
+    assert bank.run_steps(2)[-1].feed.corrections == ()

@@ -236,7 +236,7 @@ class EndpointChecker:
             prefix + each for prefix, _, new in candidates for each in list_separator_variants(new)
         ]
         is_written = self._builder.find_account_aliases(compute_node_keys(pl.Series(spellings)))
-        is_confirmed = is_written.reshape(len(candidates), -1).any(axis=1)
+        is_confirmed = map(any, is_written.reshape(len(candidates), -1))
         return [(text, new) for _, text, new in compress(candidates, is_confirmed)]
 
     def _split_bank(self, text: str) -> tuple[str, str]:

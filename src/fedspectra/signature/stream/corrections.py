@@ -184,8 +184,8 @@ def _estimate_remaining_share(
     shares = []
     for name in names if len(deviations) else ():
         earlier = min(incident.evidence.get(name, 0.0), _MAX_DEVIATION)
+        values = deviations[:, STATISTIC_INDICES[name]].clip(-_MAX_DEVIATION, _MAX_DEVIATION)
         if earlier >= _get_min_deviation(incident):
-            values = deviations[:, STATISTIC_INDICES[name]].clip(-_MAX_DEVIATION, _MAX_DEVIATION)
             size = min(_RUN_SLOT_COUNT, len(values)) if is_date_only else len(values)
             sums = np.convolve(np.nan_to_num(values, nan=earlier), np.ones(size), "valid")
             mean = sums.max() / size
@@ -194,6 +194,9 @@ def _estimate_remaining_share(
             max_noise = math.sqrt(2 * math.log(len(sums)) / size)
             is_noise = mean <= _HEALTHY_DEVIATION + max_noise and share <= MAX_REMAINING_SHARE
             shares.append(0.0 if is_noise else share)
+        else:
+            # The replaced rows can have a fault that `incident` did not have.
+            shares.append(float(np.nan_to_num(values).mean() >= 2 * _MIN_FAULTY_DEVIATION))
     return float(max(shares, default=not len(deviations)))
 
 
