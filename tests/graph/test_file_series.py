@@ -1,5 +1,6 @@
 """Reissued lists of overrides are new, and copies of successive reviews keep their position."""
 
+import itertools
 import uuid
 
 import polars as pl
@@ -170,6 +171,48 @@ def test_kept_review_survives_an_erasure_that_empties_the_last_renamed_shard(ban
         assert job.ingest_values()[5] == 0
 
 
+def test_export_that_merges_a_delta_of_its_series_and_drops_ids_is_new(bank):
+    job, overrides = Job(bank, "labels", 0), dict.fromkeys(range(10, 20), 0)
+    bank.add_accounts(2000 - bank.account_count)
+    export = {key: int(key < 40) for key in range(1990)}
+    paths = [job.deliver_rows("labels-1-0100", export), job.deliver_rows("overrides-1", overrides)]
+    job.clock = itertools.count(next(job.clock) + 600, 10)
+    paths.append(job.deliver_rows("labels-1-0110", {1991: 0}))
+    job.deliver_rows("manual", {3: 0})
+    job.check_values()
+    del export[70], export[71]
+    job.deliver_rows("labels-2-0100", export | dict.fromkeys(range(1991, 1997), 0))
+    job.deliver_rows("overrides-2", overrides)
+    delete_files(paths)
+    del job.expected[70], job.expected[71]
+    job.check_values()
+
+
+@pytest.mark.parametrize(
+    "pattern",
+    [
+        "{0}-{1}-{2:02}-{3:02}",
+        "{0}/year={1}/month={2}/day={3}/part",
+        "{0}_{2:02}_{3:02}_{1}",
+        "{0}-{3:02}.{2:02}.{1}",
+    ],
+)
+@pytest.mark.parametrize(
+    ("review_date", "copy_date"), [((2027, 1, 20), (2027, 2, 17)), ((2026, 11, 20), (2027, 3, 1))]
+)
+def test_superseded_review_stays_earlier_with_part_of_the_export_date(
+    bank, pattern, review_date, copy_date
+):
+    job = Job(bank, "labels", 0)
+    job.deliver_rows(pattern.format("export", 2026, 10, 1), EXPORT)
+    path = job.deliver_rows(pattern.format("review", *review_date), dict.fromkeys(range(5), 0))
+    job.check_values()
+    job.deliver_rows(pattern.format("export", 2027, 2, 1), EXPORT | {100: 1})
+    job.check_values()
+    job.move_rows([path], job.directory / f"{pattern.format('review', *copy_date)}.csv")
+    job.check_values()
+
+
 def mark_open_bug(reason):
     return pytest.mark.xfail(reason=reason, raises=AssertionError, strict=True)
 
@@ -221,3 +264,29 @@ def test_changed_value_wins_over_a_compaction_of_all_reviews_beside_a_new_review
     job.move_rows(paths, job.directory / "review-3.csv")
     job.deliver_rows("review-4", {10: 1, 11: 1})
     assert job.ingest_values()[1] == 0
+
+
+@pytest.mark.parametrize(
+    "key",
+    [
+        10,
+        pytest.param(
+            19,
+            marks=mark_open_bug(
+                "deleted_obsolete_row_reverts_label: the files equal a shifted shard boundary"
+            ),
+        ),
+    ],
+)
+def test_confirmed_alert_survives_the_deletion_of_its_obsolete_row(bank, key):
+    job = Job(bank, "labels", 0)
+    first, second = dict.fromkeys(range(20), 1), dict.fromkeys(range(50, 60), 0)
+    job.deliver_rows("cases-2027-01-08", first)
+    job.deliver_rows("cases-2027-01-09", second)
+    job.deliver_rows("manual", {key: 0})
+    job.check_values()
+    job.deliver_rows("cases-2027-01-09", {key: 1} | second)
+    job.check_values()
+    del first[key]
+    job.deliver_rows("cases-2027-01-08", first)
+    job.check_values()

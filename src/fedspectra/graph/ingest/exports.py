@@ -25,6 +25,7 @@ from fedspectra.graph.ingest.replacements import (
     MAJORITY_SHARE,
     UNIQUE_SHARE,
     classify_replacement,
+    exclude_delta_rows,
 )
 from fedspectra.tables.delta_rewrites import find_rewritten_files
 
@@ -210,9 +211,11 @@ class _Comparison:
             return set()
         saved = self._saved.filter(vanished_at=0)
         source_rows = saved.filter(_is_in("path_hash", deleted & sources))
+        if source_rows.is_empty():
+            return set()
         added = self._changed_rows.filter(_is_in("path_hash", files))
         rows = saved.filter(_is_in("path_hash", missed)).join(source_rows, "id_hash", "anti")
-        rows = rows.join(added, "row_hash", "semi")
+        rows = exclude_delta_rows(rows, source_rows).join(added, "row_hash", "semi")
         erased_count = source_rows.join(self._rows, "id_hash", "anti")["id_hash"].n_unique()
         return {*rows["path_hash"]} if len(rows) <= erased_count else set()
 

@@ -22,6 +22,8 @@ _MIN_EXPORT_RATIO = 4
 _IDENTIFIER = re.compile(
     r"(?i)[-_. ]?([\da-f]{8}(-[\da-f]{4}){3}-[\da-f]{12}|[\da-f]{16,}|\d[\da-f]*(?![a-z])|\d+)"
 )
+_DATE = re.compile(r"(?<!\d)(20\d\d(([-_./]|/\w+=)\d\d?){1,2}|(\d\d?[-_.]){2}20\d\d)(?!\d)")
+"""A date with separators, such as `2027-02-17`, `17.02.2027` or `year=2027/month=2`."""
 
 _Kind = Literal["export", "copy"]
 
@@ -242,7 +244,9 @@ class _Table:
         return not is_merged and len(new_rows.join(copies, "path_hash", "semi")) > 0
 
     def _list_numbers(self, file: int) -> list[str]:
-        return re.findall(r"\d+", self._names[file])
+        """Return the numbers in the path of `file`. A date is one number."""
+        name = _DATE.sub(lambda date: re.sub(r"\D", "", date[0]), self._names[file])
+        return re.findall(r"\d+", name)
 
 
 def _select_largest_series(rows: pl.DataFrame) -> pl.DataFrame:

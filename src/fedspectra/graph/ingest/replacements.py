@@ -70,6 +70,13 @@ def is_single_delivery(sources: pl.DataFrame, earlier: pl.DataFrame) -> bool:
     return _measure_delivery_seconds(sources, earlier) < _MIN_PART_INTERVAL_SECONDS
 
 
+def exclude_delta_rows(rows: pl.DataFrame, shards: pl.DataFrame) -> pl.DataFrame:
+    """Return `rows` without those delivered over a minute plus the span of `shards` after them."""
+    first_ns, last_ns = shards.select(pl.min("modified_ns"), last=pl.max("modified_ns")).row(0)
+    max_delay_ns = last_ns - first_ns + _MIN_PART_INTERVAL_SECONDS * 10**9
+    return rows.filter(pl.col("modified_ns") <= last_ns + max_delay_ns)
+
+
 def _select_shard_rows(
     deleted: pl.DataFrame,
     added: pl.DataFrame,

@@ -32,6 +32,15 @@ def match_shifted_rows(
     )
     neighbours = _list_neighbours({file: paths[file] for file in sources["source"]})
     shifted = shifted.join(neighbours, [*_PAIR, "is_at_start"], "semi")
+    # In its source, the row was outside the range of the remaining rows of its delivery.
+    kept = earlier.join(rows, ["position", "path_hash"], "semi")
+    ranges = kept.group_by(source="path_hash", delivered_ns="modified_ns").agg(
+        first_kept=pl.min("position"), last_kept=pl.max("position")
+    )
+    shifted = shifted.with_columns(delivered_ns=earlier["modified_ns"].gather(shifted["original"]))
+    shifted = shifted.join(ranges, ["source", "delivered_ns"], "left")
+    is_inner = pl.col("original").is_between("first_kept", "last_kept")
+    shifted = shifted.filter(~is_inner.fill_null(False))
     # Shards share no id, unlike successive exports or reviews.
     keys = rows.select("key", "path_hash")
     overlaps = keys.join(shifted, "path_hash", "semi").join(
