@@ -6,6 +6,7 @@ import uuid
 import polars as pl
 import pytest
 
+from fedspectra.protocol.errors import InputError
 from tests.graph.delivery_histories import delete_files
 from tests.graph.test_export_jobs import Job, create_values, read_rows
 
@@ -289,4 +290,26 @@ def test_confirmed_alert_survives_the_deletion_of_its_obsolete_row(bank, key):
     job.check_values()
     del first[key]
     job.deliver_rows("cases-2027-01-08", first)
+    job.check_values()
+
+
+@pytest.mark.xfail(
+    reason="erasure_beside_new_review_refused: the new review is undecided",
+    raises=InputError,
+    strict=True,
+)
+def test_new_review_applies_beside_an_erasure_that_renames_every_file(bank):
+    job = Job(bank, "labels", 0)
+    paths = [job.deliver_rows("export-1-0", dict.fromkeys(range(100), 1))]
+    paths.append(job.deliver_rows("review-4", {87: 0}))
+    review = [*((key, 0) for key in (0, 15, 24, 25, 56, 64, 81)), (87, 1), (94, 0), (56, 1)]
+    rows = pl.DataFrame(review, ["account_id", "label"], orient="row")
+    paths.append(job.write_rows(job.directory / "review-5.csv", rows))
+    job.expected |= dict(review)
+    job.check_values()
+    del job.expected[15]
+    for path, name in zip(paths, ("export-7-0", "review-8", "review-9"), strict=True):
+        job.write_rows(path.with_stem(name), read_rows(path).filter(pl.col("account_id") != 15))
+    job.deliver_rows("review-10", {6: 0, 64: 1, 87: 0})
+    delete_files(paths)
     job.check_values()
