@@ -10,3 +10,7 @@
 - **Open,** a strict xfail. If the only recorded opening is the late one, the lag stays flagged. 35 of the 1,500 were right without the latch and are still wrong.
   Comparing openings only for latched clocks left 12, but was not kept: it made 3 others wrong, 2 of them lasting lags.
 - **Tests.** `test_lag_of_one_day_that_is_corrected_overnight_leaves_no_open_incident`, `test_usual_opening_after_a_late_one_ends_a_corrected_lag`.
+
+**Also open,** a strict xfail: if the bank loses its stream state in the night of the correction, the flag ends a day late (37 of 44 parts).
+Clearing the latched lag when the feed's jump returns to 0 fixed that, but was not kept: it also closed the incident of a lag that lasted.
+`test_lost_state_in_the_first_night_of_a_lag_does_not_change_its_end` has both cases.

@@ -35,3 +35,7 @@ Other sentences were narrowed because 0.2 had not kept them either, such as "a r
 So were the replies to a client that [sends no `User-Agent`](bug-undocumented-user-agent.md), and the exit on a lost header that
 [a replaced key signed](bug-loss-after-key-replacement.md).
 Those that are bugs are in the README's known issues.
+
+A later comparison found four more narrowed sentences, all of them known issues. Copied label rows can count as new within a series of file names.
+Trust returns only while about a day of earlier rows is left. Unusual routines, early closings and a first weekend can open a false incident.
+A real disk can join a second history whose replicas run 0.1 or 0.2 and are not ready.

@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 from random import Random
 
 import pytest
+from msgspec.structs import replace
 
 from fedspectra.detection.accumulation import RoundContext, add_interval
 from fedspectra.detection.clocks import FeedClock, advance_time, align_clock, observe_feed
@@ -228,6 +229,23 @@ def test_usual_opening_after_a_late_one_ends_a_corrected_lag(day):
     feeds[0].closed_times = range(midnight, midnight + 9 * HOUR)
     fault = create_fault(-HOUR, midnight + 11 * HOUR, 12 * HOUR)
     assert run_feeds(feeds, Random(0), fault) == [("time_shift", False)]
+
+
+@pytest.mark.parametrize(
+    "is_corrected",
+    [False, pytest.param(True, marks=expect_failure("A lost state hides the opening's jump"))],
+)
+def test_lost_state_in_the_first_night_of_a_lag_does_not_change_its_end(is_corrected):
+    feeds, loss_time = create_feeds((7, 15), (7, 13), (7, 13)), MIDNIGHT + 2 * DAY
+
+    def get_shift(time):
+        if time == loss_time:
+            feeds[0].status = replace(feeds[0].status, clock_jump=0, has_usual_opening=False)
+        return -HOUR * (time > ONSET - 2 * HOUR and not (is_corrected and time > loss_time))
+
+    assert run_feeds(feeds, Random(0), get_shift) == [("time_shift", not is_corrected)]
+    if is_corrected:
+        assert START + 300 * feeds[0].state.incidents[0].closed_version < loss_time + 12 * HOUR
 
 
 @expect_failure("Without an earlier opening time, no later one shows whether the lag has lasted")

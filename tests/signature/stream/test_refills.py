@@ -201,3 +201,14 @@ def test_parts_that_are_appended_separately_to_an_open_drop_restore_trust(tmp_pa
 
     bank = run_drop(tmp_path, monkeypatch, append_missing_parts)
     assert bank.run_steps(2)[-1].trust > 0.98
+
+
+@pytest.mark.xfail(
+    reason="A late source's rows in a closed drop's period equal its missing rows",
+    raises=AssertionError,
+    strict=True,
+)
+def test_batch_of_a_late_source_after_the_incident_is_no_correction(bank):
+    rows = pl.concat([bank.get_rows(step) for step in FAULTY_STEPS])
+    bank.append_part("late", sample_share(rows, DROP_RATE).with_columns(pl.col("amount") * 1.37))
+    assert bank.run_steps(2)[-1].feed.corrections == ()
