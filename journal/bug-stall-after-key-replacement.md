@@ -36,3 +36,6 @@ Of the other two cases of K25, the elections at 10 Mbit/s are [K41's](bug-loosen
 not tried again; [congestion](congestion.md#a-slow-disk-in-every-majority) has the earlier attempts.
 
 **Test.** `tests/coordinator/etcd/test_lost_announcement.py`, expected to fail.
+
+The script's limit of 10 s is close. At load averages of 50 to 130 on 32 cores, five runs had longest gaps of 9.7 to 11.3 s, and one of 0.2 had 9.8 s.
+Two runs on a quieter machine had 9.6 and 8.7 s.

@@ -313,3 +313,24 @@ def test_new_review_applies_beside_an_erasure_that_renames_every_file(bank):
     job.deliver_rows("review-10", {6: 0, 64: 1, 87: 0})
     delete_files(paths)
     job.check_values()
+
+
+@mark_open_bug("edit_review_beside_appended_log: the whole review counts as new")
+def test_edited_and_renamed_review_stays_before_later_rows_of_a_log(bank):
+    job, rows = Job(bank, "labels", 0), [(key, int(key < 40)) for key in range(120)]
+    log_path = job.deliver_rows("decisions", dict(rows))
+    review_path = job.deliver_rows("review-v1", review := dict.fromkeys(range(10), 0))
+
+    def append_decisions(values):
+        rows.extend(values.items())
+        job.write_rows(log_path, pl.DataFrame(rows, ["account_id", "label"], orient="row"))
+        job.expected |= values
+
+    job.check_values()
+    append_decisions({1: 1, 2: 1})
+    job.check_values()
+    append_decisions({100: 0})
+    job.deliver_rows("review-v2", review | {9: 1})
+    review_path.unlink()
+    job.expected |= {1: 1, 2: 1}
+    job.check_values()
