@@ -9,3 +9,6 @@
   Replicas that run 0.1 or 0.2 report no root: see [bug-real-disk-joins-earlier-release.md](bug-real-disk-joins-earlier-release.md).
 - **Cost.** Data of 0.1 or 0.2 that cannot show its root now stays out of those releases' restores too.
 - **Tests.** `test_joined_member_reports_the_root_without_a_restart` and `test_restore_without_an_origin_takes_the_root_of_its_chain`.
+
+A model testing the check of earlier releases showed its halt on real processes, with one empty disk and one lost header. It stays, as an
+expected failure: without the check, a second history would be admitted again.

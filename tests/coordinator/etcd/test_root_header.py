@@ -228,3 +228,17 @@ async def test_real_disk_stays_out_of_an_unready_second_history_with_copies_of_i
 
     with pytest.raises(EtcdUnavailableError):
         await root_header.check_earlier_release_roots(Peers(), "real", {"1": STOPPED, "2": STOPPED})
+
+
+@pytest.mark.xfail(
+    reason="An unready peer of release 0.2 without version 0's header equals a second history",
+    raises=EtcdUnavailableError,
+    strict=True,
+)
+async def test_upgraded_replica_starts_beside_an_empty_peer_and_one_that_lost_the_root():
+    class Peers:
+        async def fetch_content_digest(self, name, path):
+            return None
+
+    statuses = {"1": STOPPED, "2": MemberStatus()}
+    await root_header.check_earlier_release_roots(Peers(), "real", statuses)

@@ -11,6 +11,7 @@ import pytest
 
 from fedspectra.coordinator import replica as replica_module
 from fedspectra.coordinator.etcd import admission, wal
+from fedspectra.coordinator.etcd.admission import UNREADABLE_DATA_TIMEOUT
 from fedspectra.coordinator.etcd.decisions import can_replace_unreadable_data
 from fedspectra.coordinator.etcd.start_rule import DEFAULT_CLUSTER_TOKEN
 from fedspectra.coordinator.etcd.status import EpochTerm, MemberState, MemberStatus
@@ -201,6 +202,21 @@ async def test_unreadable_member_keeps_its_data_and_sends_no_status(
         await asyncio.sleep(3)
         with pytest.raises(OSError, match=re.escape(str(directory))):
             await cluster.members[0].read_status()
+        assert not (directory / "etcd" / "discarded").exists()
+
+
+async def test_member_keeps_its_data_through_25_seconds_of_read_errors(
+    tmp_path, inject_member_error, monkeypatch
+):
+    monkeypatch.setattr(admission, "UNREADABLE_DATA_TIMEOUT", UNREADABLE_DATA_TIMEOUT)
+    async with run_cluster(tmp_path, {"a": 1}, 3) as cluster:
+        await cluster.run_round(0, "a")
+        await cluster.stop_replicas(0)
+        inject_member_error(directory := cluster.get_data_directory(0), "wal")
+        start = asyncio.create_task(cluster.start_replicas(0))
+        await asyncio.sleep(25)
+        start.cancel()
+        await asyncio.gather(start, return_exceptions=True)
         assert not (directory / "etcd" / "discarded").exists()
 
 
