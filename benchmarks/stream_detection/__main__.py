@@ -67,6 +67,12 @@ def parse_arguments() -> argparse.Namespace:
         metavar="ALLOWED_LATENESS",
         help="each bank declares its median export interval, and this lateness in seconds",
     )
+    parser.add_argument(
+        "--control-totals",
+        type=int,
+        metavar="PERIOD",
+        help="each bank has input.control_totals, with periods of this multiple of 300 seconds",
+    )
     parser.add_argument("--ablate", action="store_true", help="also without each statistic")
     parser.add_argument("--monitor", action="store_true", help="also a volume monitor")
     parser.add_argument("--processes", type=int, default=4)

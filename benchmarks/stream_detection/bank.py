@@ -20,6 +20,7 @@ from fedspectra.protocol.totals import ControlTotals
 from fedspectra.protocol.wire import RELEASE
 from fedspectra.signature.compute import compute_signature, create_volume_origin
 from fedspectra.signature.feed.schedule import FeedObservation
+from fedspectra.signature.source_totals.checker import SourceTotalsChecker
 from fedspectra.signature.stream.store import StreamStore
 from fedspectra.signature.totals import build_timeline, count_totals
 from fedspectra.system.files import write_atomically
@@ -70,6 +71,7 @@ class ReplayedBank:
         self._members, self._store = members, _VolatileStreamStore()
         self._parts, self._timeline = (), None
         self._totals_request = self._totals = self._report = None
+        self._checker = SourceTotalsChecker(feed.schedule.allowed_lateness)
         self._signature_fields = {"scores": {}, "snapshot_id": ""}
 
     def run_step(
@@ -109,6 +111,9 @@ class ReplayedBank:
             feed=report.feed and msgspec.structs.replace(report.feed, observed_at=time),
             **self._signature_fields,
         )
+        if (totals := self.feed.source_totals) is not None:
+            totals = totals.head(totals["period_end"].search_sorted(time - SLOT_SECONDS, "right"))
+            contribution.evidence.update(self._checker.create_evidence(snapshot, totals, time, entry))
         return contribution, self._count_totals(
             snapshot, report.feed, entry
         ) if self._members else None

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from benchmarks.stream_detection import volume_monitor
 from benchmarks.stream_detection.generators import Consortium, Locations, load_feeds
 from benchmarks.stream_detection.replay import BankRun, decide_consortium, replay_consortium
+from benchmarks.stream_detection.source_totals import add_source_totals
 from benchmarks.stream_detection.summary import Outcomes, collect_outcomes, describe_events
 from fedspectra.protocol.manifest import Contribution
 from fedspectra.protocol.policy import WeightingPolicy
@@ -57,6 +58,8 @@ def _load_runs(
         decide_consortium(runs, WeightingPolicy(), [run.bank_id for run in runs if any(run.totals)])
         return runs
     bank_ids, feeds = load_feeds(consortium, locations)
+    if arguments.control_totals:
+        feeds = add_source_totals(feeds, consortium, locations, arguments.control_totals)
     if arguments.declared is not None:
         feeds = (feed.declare_schedule(arguments.declared) for feed in feeds)
     runs = replay_consortium(feeds, bank_ids[::period] if period else ())

@@ -68,6 +68,8 @@ class Feed:
     cache_directory: Path | None = None
     """Where results that depend only on the rows may be kept."""
     schedule: FeedSchedule = field(default_factory=FeedSchedule)
+    source_totals: pl.DataFrame | None = None
+    """All rows that `input.control_totals` will have, in the order of `period_end`."""
 
     def declare_schedule(self, allowed_lateness: int) -> "Feed":
         """Return this feed with `allowed_lateness`, and its median interval as the declared one."""

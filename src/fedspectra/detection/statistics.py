@@ -3,6 +3,7 @@
 from fedspectra.detection.appends import APPEND_STATISTICS
 from fedspectra.detection.matching_statistics import MATCHING_STATISTICS
 from fedspectra.detection.reconciliation.statistics import RECONCILIATION_STATISTICS
+from fedspectra.detection.source_statistics import SOURCE_STATISTICS
 from fedspectra.detection.statistic import Statistic
 from fedspectra.detection.stream_statistics import CLOCK_SOURCE, CLOCK_STATISTICS, STREAM_STATISTICS
 
@@ -14,6 +15,7 @@ STATISTICS: dict[str, Statistic] = {
         *RECONCILIATION_STATISTICS,
         *APPEND_STATISTICS,
         *MATCHING_STATISTICS,
+        *SOURCE_STATISTICS,
     )
 }
 SOURCES = {statistic.source for statistic in STATISTICS.values()} - {CLOCK_SOURCE}
