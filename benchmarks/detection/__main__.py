@@ -23,6 +23,7 @@ from benchmarks.detection.consortia import (
 from benchmarks.detection.replay import replay_consortium
 from benchmarks.detection.summary import add_detection_columns, summarize_rows, tabulate_recall
 
+SPECTRAL_NAMES = ("partner_affinity", "account_affinity")
 PUBLIC_SEED_MULTIPLE = 2
 """A public graph has few banks, so it is partitioned more often."""
 
@@ -33,6 +34,7 @@ def parse_arguments():
     parser.add_argument("--quick", action="store_true", help="40 banks and one seed")
     parser.add_argument("--data", type=Path, help="directory of the public graphs")
     parser.add_argument("--seed", type=int, default=9700, help="the first seed")
+    parser.add_argument("--ablate", action="store_true", help="also without the spectral scores")
     parser.add_argument("--banks", type=int, default=200)
     parser.add_argument("--seed-count", type=int, default=1)
     parser.add_argument("--processes", type=int, default=min(len(os.sched_getaffinity(0)), 8))
@@ -54,6 +56,9 @@ def run_family(family, arguments, executor):
                 replay(cases, str(source), "1 round", 1),
                 replay(cases, str(source), "2 rounds", 2),
             ]
+            if arguments.ablate:
+                setting = "2 rounds, no spectral scores"
+                replays.append(replay(cases, str(source), setting, 2, SPECTRAL_NAMES))
             for start in range(0, len(cases), SMALL_BANK_COUNT):
                 small = cases[start : start + SMALL_BANK_COUNT]
                 replays.append(replay(small, f"{source} {start}", "2 rounds, 10 banks", 2))

@@ -19,14 +19,18 @@ def list_trials(bank_count):
     return [range(start, min(start + size, bank_count)) for start in range(0, bank_count, size)]
 
 
-def replay_consortium(cases, source, setting, round_count):
-    """Return the rows of all trials, labelled with `source` and `setting`."""
-    trials = [replay_trial(cases, corrupted, round_count) for corrupted in list_trials(len(cases))]
+def replay_consortium(cases, source, setting, round_count, omitted_names=()):
+    """Return the rows of all trials without the statistics `omitted_names`, labelled with `source`
+    and `setting`."""
+    trials = [
+        replay_trial(cases, corrupted, round_count, omitted_names)
+        for corrupted in list_trials(len(cases))
+    ]
     rows = pl.concat(trials, how="vertical_relaxed")
     return rows.with_columns(source=pl.lit(source), setting=pl.lit(setting))
 
 
-def replay_trial(cases, corrupted, round_count):
+def replay_trial(cases, corrupted, round_count, omitted_names=()):
     """Return one row per bank and snapshot, with the decisions of its first and last round."""
     histories = [
         case.faulty if index in corrupted else case.healthy for index, case in enumerate(cases)
@@ -36,7 +40,7 @@ def replay_trial(cases, corrupted, round_count):
         rounds = []
         for _ in range(round_count):
             contributions = [
-                create_contribution(index, snapshot, report, version)
+                create_contribution(index, snapshot, report, version, omitted_names)
                 for index, report in enumerate(reports)
             ]
             result = weigh_round(contributions, state, POLICY, version)
@@ -73,7 +77,7 @@ def replay_trial(cases, corrupted, round_count):
     return pl.DataFrame(rows, infer_schema_length=None)
 
 
-def create_contribution(index, snapshot, report, version):
+def create_contribution(index, snapshot, report, version, omitted_names=()):
     return Contribution(
         client_id=f"{index:04d}",
         update_id="",
@@ -83,7 +87,11 @@ def create_contribution(index, snapshot, report, version):
         account_count=report.account_count,
         snapshot=snapshot + 1,
         snapshot_id=str(snapshot),
-        scores=report.scores,
+        scores={
+            name: value
+            for name, value in report.scores.items()
+            if not name.startswith(omitted_names)
+        },
         repaired_scores=None,
         update_norm=1.0,
         validation=ValidationMetrics(),

@@ -113,7 +113,9 @@ class ReplayedBank:
         )
         if (totals := self.feed.source_totals) is not None:
             totals = totals.head(totals["period_end"].search_sorted(time - SLOT_SECONDS, "right"))
-            contribution.evidence.update(self._checker.create_evidence(snapshot, totals, time, entry))
+            contribution.evidence.update(
+                self._checker.create_evidence(snapshot, totals, time, entry)
+            )
         return contribution, self._count_totals(
             snapshot, report.feed, entry
         ) if self._members else None

@@ -74,7 +74,11 @@ def generate_feeds(seed: int, bank_count: int, step_count: int, **settings) -> I
 
 
 def generate_scenario_feeds(
-    seed: int, banks: int = len(SCENARIOS), steps: int = 576, min_accounts: int = 60_000, clean: bool = False
+    seed: int,
+    banks: int = len(SCENARIOS),
+    steps: int = 576,
+    min_accounts: int = 60_000,
+    clean: bool = False,
 ) -> Iterator[Feed]:
     """Yield `banks` feeds of `steps` parts, each with one of `SCENARIOS` unless `clean`."""
     feeds = generate_feeds(seed, banks, steps, min_account_count=min_accounts, size_ratio=8)

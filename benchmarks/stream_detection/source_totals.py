@@ -64,7 +64,9 @@ def _iter_clean_feeds(consortium: Consortium, locations: Locations) -> Iterator[
         return
     with tempfile.TemporaryDirectory() as directory:
         dataset = Path(directory) / "clean"
-        options = [f"--{each}" for each in ("clean", f"seed={consortium.seed}", *consortium.options)]
+        options = [
+            f"--{each}" for each in ("clean", f"seed={consortium.seed}", *consortium.options)
+        ]
         command = locations.streams / "generate.py", consortium.generator, dataset
         subprocess.run([sys.executable, *command, *options], check=True)
         yield from map(read_feed, sorted((dataset / "banks").iterdir()))

@@ -2,6 +2,7 @@
 
 import itertools
 import logging
+from datetime import UTC, datetime
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Any
 
@@ -20,6 +21,8 @@ if TYPE_CHECKING:
 ConfigArgument = Annotated[
     Path, typer.Argument(help="The bank's TOML file.", exists=True, dir_okay=False)
 ]
+
+_LISTED_PERIOD_COUNT = 20
 
 JsonOption = Annotated[bool, typer.Option("--json", help="Print one JSON object.")]
 
@@ -120,4 +123,15 @@ def _format_inspection(inspection: "Inspection") -> str:
         lines.append(f"  {reason}: {rows.count:,}{suffix}")
         for name, locations in itertools.groupby(rows.first_locations, lambda each: each[0]):
             lines.append(f"    {name}: data rows {', '.join(str(row) for _, row in locations)}")
+    if totals := inspection.control_totals:
+        lines.append(
+            f"\nControl totals: {len(totals.differences):,} of "
+            f"{totals.compared_period_count:,} periods in the window differ"
+        )
+        lines += [
+            f"  {datetime.fromtimestamp(each.period_start, UTC):%F %T} for "
+            f"{each.period_end - each.period_start:,} s: {each.observed_rows:,} of "
+            f"{each.expected_rows:,} rows, amounts {each.amount_difference:+,.2f}"
+            for each in totals.differences[-_LISTED_PERIOD_COUNT:]
+        ]
     return "\n".join(lines)

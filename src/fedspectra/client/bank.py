@@ -22,6 +22,7 @@ from fedspectra.client.repairs import Repairer
 from fedspectra.client.scored_graphs import ScoredGraphs
 from fedspectra.client.scoring.loops import ScoringLoops
 from fedspectra.client.scoring.publisher import ScorePublisher
+from fedspectra.client.source_totals import SourceTotalsWorker
 from fedspectra.client.steps import StepRunner
 from fedspectra.client.updates import create_update
 from fedspectra.client.watcher import PartWatcher
@@ -66,7 +67,7 @@ class Client:
     poll_interval: float | None = 5.0
     """Seconds between two checks of the input files. None checks them only once per round."""
     matching_timeout: float | None = 1.0
-    """Seconds that a trained update waits for its matching scores. None is no limit."""
+    """Seconds that a trained update waits for matching and control totals. None is no limit."""
 
     def __init__(self, config: ClientConfig) -> None:
         self.config = config
@@ -82,6 +83,8 @@ class Client:
         self._observed_version: int | None = None
         self._saved_version: ModelVersion | None = None
         self._has_checked_input = False
+        self._ingested_source = config.source
+        self._source_totals = SourceTotalsWorker(config.feed.allowed_lateness, self._steps)
         self._matching: MatchingWorker | None = None
         if config.matching:
             self._matching = MatchingWorker(config, self._steps)
@@ -198,6 +201,9 @@ class Client:
         pinned = self.graphs.pin_current()
         if self._matching:
             self._matching.start_round(pinned.graph, self.read_clock(), self._entry)
+        self._source_totals.start_round(
+            self._ingested_source, pinned.graph, self.read_clock(), self._entry
+        )
         train = partial(
             create_update, pinned, model_version, self.client_id, observed_at=observed_at
         )
@@ -205,6 +211,7 @@ class Client:
         update = await self._steps.run_step("training", train) or train(skip_training=True)
         if self._matching:
             update = await self._matching.add_evidence(update, self.matching_timeout)
+        update = await self._source_totals.add_evidence(update, self.matching_timeout)
         self._steps.start_step("compaction", self.graphs.compact_store)
         return update
 
@@ -278,6 +285,7 @@ class Client:
                 raise
             finally:
                 self._has_checked_input = True
+            self._ingested_source = source
             self.health.record_ingest(self.graphs, started_at)
             self.health.save(self.config.state_directory)
 

@@ -74,6 +74,7 @@ class _InputSection(InputOptions, frozen=True, kw_only=True):
     accounts: _Location
     transfers: _Location
     labels: _Location | None = None
+    control_totals: _Location | None = None
 
 
 class _OutputSection(Message, frozen=True, kw_only=True):
@@ -119,7 +120,7 @@ def load_client_config(path: Path | str) -> ClientConfig:
         )
 
     options = msgspec.structs.asdict(config.input)
-    for name in ("accounts", "transfers", "labels"):
+    for name in ("accounts", "transfers", "labels", "control_totals"):
         if isinstance(options[name], tuple):
             options[name] = tuple(map(resolve_location, options[name]))
         elif options[name] is not None:

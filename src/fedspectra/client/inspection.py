@@ -10,6 +10,7 @@ import polars as pl
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from fedspectra.client.source_totals import TotalsSummary, summarize_totals
 from fedspectra.graph.store import GraphStore
 from fedspectra.graph.transfers import ALL_COLUMNS, ROUTING_COLUMNS
 from fedspectra.graph.version import Graph
@@ -53,6 +54,7 @@ class Inspection(msgspec.Struct, frozen=True, kw_only=True):
     """The reason for each non-empty file in the tables' locations that is not read."""
     suggestions: list[str]
     """Lines for `[input]` that declare a meaning which the files leave open, with comments."""
+    control_totals: TotalsSummary | None
 
 
 def inspect_source(source: BankSource, state_directory: Path | None = None) -> Inspection:
@@ -61,7 +63,8 @@ def inspect_source(source: BankSource, state_directory: Path | None = None) -> I
     The order in which rows have arrived is read from the client's `state_directory`, if given.
     """
     tables = {
-        name: _detach_spool(getattr(source, name)) for name in ("accounts", "transfers", "labels")
+        name: _detach_spool(getattr(source, name))
+        for name in ("accounts", "transfers", "labels", "control_totals")
     }
     source = replace(source, **tables)
     order_directory = state_directory / "row-order" if state_directory else None
@@ -92,6 +95,7 @@ def inspect_source(source: BankSource, state_directory: Path | None = None) -> I
             },
             conflicts=[each.message for each in store.read_problems() if each.cause == "conflict"],
             skipped_files={name: reason for each in listings for name, reason in each.skipped},
+            control_totals=summarize_totals(graph, source),
             suggestions=[*_suggest_settings(graph, source)],
         )
 

@@ -3,6 +3,7 @@
     banks/<bank_id>/<snapshot>/accounts.parquet
     banks/<bank_id>/<snapshot>/transfers.parquet or appended_transfers.parquet
     banks/<bank_id>/<snapshot>/labels.parquet   optional: the newly known labels
+    banks/<bank_id>/<snapshot>/control_totals.parquet   optional: the newly published totals
     ground_truth/snapshots.parquet          the fault and benign event of each snapshot
     ground_truth/labels/<bank_id>.parquet   every label, and whether the bank lacked it
 
@@ -94,6 +95,7 @@ class SnapshotFiles:
     transfers: Path
     is_append: bool
     labels: Path | None = None
+    control_totals: Path | None = None
 
 
 def check_setting_ranges(settings: object) -> None:
@@ -180,7 +182,10 @@ def _list_snapshots(bank_directory: Path) -> list[SnapshotFiles]:
             raise InputError(f"{appended}: a bank's first snapshot must have {window.name}.")
         transfers = appended if is_append else window
         labels = path if (path := directory / "labels.parquet").exists() else None
-        snapshots.append(SnapshotFiles(directory.name, accounts, transfers, is_append, labels))
+        totals = path if (path := directory / "control_totals.parquet").exists() else None
+        snapshots.append(
+            SnapshotFiles(directory.name, accounts, transfers, is_append, labels, totals)
+        )
     if not snapshots:
         raise InputError(
             f"{bank_directory}: no snapshot directories found; "

@@ -29,7 +29,8 @@ TRANSFER_ROLES = (
     "channel",
 )
 TRANSFER_ID_ROLES = ("src", "dst", "transfer_id", "end_to_end_id")
-REQUIRED_ROLES = ("account_id", "src", "dst")
+CONTROL_TOTAL_ROLES = ("period_start", "period_end", "row_count", "amount_sum")
+REQUIRED_ROLES = ("account_id", "src", "dst", "period_start", "period_end", "row_count")
 EXACT_CODE_COLUMN = "code of the exact account_id"
 """Under loose matching, the code that each `account_id` has under exact matching."""
 WRITTEN_ID_COLUMNS = {role: f"{role} as written" for role in ("account_id", "src", "dst")}
@@ -105,8 +106,8 @@ class TableOptions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
 
     def __post_init__(self) -> None:
         for role, name in self.columns.items():
-            if role not in ACCOUNT_ROLES + TRANSFER_ROLES:
-                roles = ", ".join(ACCOUNT_ROLES + TRANSFER_ROLES)
+            if role not in ACCOUNT_ROLES + TRANSFER_ROLES + CONTROL_TOTAL_ROLES:
+                roles = ", ".join(ACCOUNT_ROLES + TRANSFER_ROLES + CONTROL_TOTAL_ROLES)
                 raise ConfigurationError(f'Unknown column role "{role}". The roles are {roles}.')
             if role in REQUIRED_ROLES and not name:
                 raise ConfigurationError(f'Column role "{role}" is required. Give it a name.')
@@ -161,12 +162,14 @@ class BankSource(InputOptions, frozen=True, kw_only=True):
     transfers: Location
     labels: Location | None = None
     """Labels that arrive later, as `account_id` and `label`."""
+    control_totals: Location | None = None
+    """The source system's totals by period, as `CONTROL_TOTAL_ROLES`."""
     is_final: bool = False
     """The files will not be corrected: an invalid part is an error, and a table may shrink."""
 
     def list_paths(self) -> list[Path]:
         """Return the local files and directories of all tables."""
-        locations = (self.accounts, self.transfers, self.labels or ())
+        locations = (self.accounts, self.transfers, self.labels or (), self.control_totals or ())
         return [
             path
             for each in locations

@@ -34,7 +34,7 @@ _MIN_FAULTY_ROW_COUNT = 20
 _MIN_REPLACED_SHARE, _MIN_REPLACED_ROW_COUNT = 0.01, 7
 """The least rows that a wrong sum of amounts stands for, if its period has that many."""
 _DRAIN_DELIVERY_COUNT = 72
-"""Missing rows are a backlog while late rows arrive fast enough to fill it in so many deliveries."""
+"""Missing rows are a backlog while late rows would fill it within this many deliveries."""
 _ROUTINE_MARGIN = 1.5
 """The factor by which a period may exceed the routine share of late rows, or an accepted rate."""
 
@@ -57,15 +57,13 @@ class SourceTotalsChecker:
     def create_evidence(
         self, graph: Graph, totals: pl.DataFrame, time: float, entry: Contributor | None
     ) -> dict[str, Evidence]:
-        """Return the evidence about `graph`'s snapshot, by source.
+        """Return the evidence about `graph`'s snapshot, which has timestamps, by source.
 
         Args:
             totals: All control totals so far, as `tables.control_totals` reads them.
             time: The present Unix time.
             entry: The latest decision about the bank.
         """
-        if not graph.has_column("timestamp"):
-            return {}
         histogram = self._update_histogram(graph, find_resolution(totals), time)
         periods = compare_totals(totals, histogram, graph.has_column("amount"))
         if not len(periods.starts):
@@ -207,17 +205,17 @@ def _decide_statistic(
 
     An episode that has already ended is an alarm too, until an incident has recorded it.
     """
-    episodes = find_episodes(periods, faulty_counts * is_overdue, is_agreeing)
+    episodes = find_episodes(periods, faulty_counts, is_agreeing, is_overdue)
     incident = get_open_incident(incidents)
     if incident and statistic.name in incident.evidence:
-        episodes = [each for each in episodes if each.faulty_row_count >= _MIN_FAULTY_ROW_COUNT]
+        episodes = [each for each in episodes if each.overdue_row_count >= _MIN_FAULTY_ROW_COUNT]
         is_known = periods.ends <= (incident.detected_at or np.inf)
         if not episodes and not faulty_counts[is_known & ~is_overdue].any():
             return Score(0.0), incident.started_at or 0  # Its rows or totals have been corrected.
         if episodes and episodes[-1].has_ended:
             return Score(0.0), episodes[-1].end
     else:
-        episodes = [each for each in episodes if each.faulty_row_count >= min_row_count]
+        episodes = [each for each in episodes if each.overdue_row_count >= min_row_count]
     if not episodes:
         return None
     # More digits would reveal the row count.

@@ -18,13 +18,13 @@ class Episode(NamedTuple):
 
     start: float
     end: float
-    faulty_row_count: float
+    overdue_row_count: float
     rate: float
     has_ended: bool
 
 
 def find_episodes(
-    periods: Comparison, faulty_counts: Float64Array, is_agreeing: BoolArray
+    periods: Comparison, faulty_counts: Float64Array, is_agreeing: BoolArray, is_overdue: BoolArray
 ) -> list[Episode]:
     """Return the episodes of `periods`, oldest first.
 
@@ -37,20 +37,21 @@ def find_episodes(
     # Both arrays describe the agreeing periods between one faulty period and the next.
     agreeing_counts = np.add.reduceat(periods.expected_counts * is_agreeing, indices)
     agreeing_ends = np.maximum.reduceat(np.where(is_agreeing, periods.ends, -np.inf), indices)
-    start, faulty_count, row_count = np.inf, 0.0, 0.0
+    start, faulty_count, overdue_count, row_count = np.inf, 0.0, 0.0, 0.0
     for index, agreeing_count, agreeing_end in zip(
         indices, agreeing_counts, agreeing_ends, strict=True
     ):
         start, end = min(start, periods.starts[index]), periods.ends[index]
         faulty_count += faulty_counts[index]
+        overdue_count += faulty_counts[index] * is_overdue[index]
         row_count += periods.expected_counts[index]
         rate = float(faulty_count / max(row_count, faulty_count))
         has_ended = (
             rate * agreeing_count >= _RECOVERY_ROW_COUNT and agreeing_end >= end + _RECOVERY_SECONDS
         )
         if has_ended or index == indices[-1]:
-            episodes.append(Episode(start, end, faulty_count, rate, has_ended))
-            start, faulty_count, row_count = np.inf, 0.0, 0.0
+            episodes.append(Episode(start, end, overdue_count, rate, has_ended))
+            start, faulty_count, overdue_count, row_count = np.inf, 0.0, 0.0, 0.0
         else:
             row_count += agreeing_count
     return episodes

@@ -16,7 +16,6 @@ _LATENESS_EDGES = 300 * 2 ** (np.arange(24) / 2)
 """Seconds. Class i has the rows that are at least `_LATENESS_EDGES[i - 1]` late."""
 _CLASS_COUNT = len(_LATENESS_EDGES) + 1
 _MAX_ORDERED_LATE_SHARE = 0.4
-"""A history with more rows that are an hour late is not in the order of its delivery."""
 _CELL = np.dtype(
     [(name, "f8") for name in ("time", "count", "sum", "square_sum")]
     + [(name, "i8") for name in ("lateness_class", "part")]
@@ -67,7 +66,10 @@ class RowHistogram:
         edges, indices = np.unique(np.stack([starts, ends], axis=1).ravel(), return_inverse=True)
         bins = edges.searchsorted(self._cells["time"], "right")
         # A difference of cumulative sums would lose the cents after one huge amount.
-        sums = [np.bincount(bins, self._cells[n], len(edges) + 1) for n in ("count", "sum", "square_sum")]
+        sums = [
+            np.bincount(bins, self._cells[n], len(edges) + 1)
+            for n in ("count", "sum", "square_sum")
+        ]
         return np.add.reduceat(np.array(sums, np.float64), indices + 1, axis=1)[:, ::2]
 
     def find_time_quantile(self, share: float) -> float:
@@ -126,9 +128,7 @@ class RowHistogram:
                 chunks.append(self._create_cells(times, amounts, progress - times, number))
         cells = np.concatenate(chunks)
         self.data_time = max(last_times, default=self.data_time)
-        is_late = cells["lateness_class"] > _LATENESS_EDGES.searchsorted(3600)
-        late_share = cells["count"][is_late].sum() / max(cells["count"].sum(), 1)
-        if not is_append and late_share > _MAX_ORDERED_LATE_SHARE:
+        if len(cells) and not is_append and not _is_in_delivery_order(cells):
             cells["lateness_class"] = 0
         return cells
 
@@ -144,6 +144,14 @@ class RowHistogram:
         for name, weights in (("count", None), ("sum", amounts), ("square_sum", amounts**2)):
             cells[name] = np.bincount(indices, weights)
         return cells
+
+
+def _is_in_delivery_order(cells: np.ndarray) -> bool:
+    """Return False for shuffled or sharded rows: about half of a mean hour's look an hour late."""
+    hours = np.unique(cells["time"] // 3600, return_inverse=True)[1]
+    is_late = cells["lateness_class"] > _LATENESS_EDGES.searchsorted(3600)
+    shares = np.bincount(hours, cells["count"] * is_late) / np.bincount(hours, cells["count"])
+    return bool(shares.mean() <= _MAX_ORDERED_LATE_SHARE)
 
 
 def _iter_timed_rows(

@@ -46,6 +46,7 @@ class Feed:
             accounts=snapshots[-1].accounts,
             transfers=tuple(parts),
             labels=tuple(files.labels for files in snapshots if files.labels) or None,
+            control_totals=tuple(filter(None, (each.control_totals for each in snapshots))) or None,
             columns={role: role for role in _BANK_ROLES if _has_bank_columns(window)},
             label_sources={"*": SourceOrder(mode="changes", version="row")},
             is_final=True,
