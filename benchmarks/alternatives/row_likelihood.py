@@ -21,6 +21,7 @@ from sklearn.utils.extmath import randomized_svd
 
 from benchmarks.stream_detection.generators import Locations, load_feeds, parse_consortia
 from fedspectra.graph.build import build_graph
+from fedspectra.graph.transfers import Overlay
 from fedspectra.learning import create_initial_parameters
 from fedspectra.learning.inputs.builder import InputBuilder
 from fedspectra.learning.links import train_link_head
@@ -67,7 +68,8 @@ def describe_rows(feed):
         random_state=0,
     )[0]
     vectors /= np.linalg.norm(vectors, axis=1, keepdims=True) + 1e-12
-    links, is_own = embed_links(graph, generator), graph.account_rows >= 0
+    past_graph = graph.with_overlay(Overlay(np.arange(split, graph.row_count, dtype=np.uint32)))
+    links, is_own = embed_links(past_graph, generator), graph.account_rows >= 0
     past_amounts, amounts = (np.log1p(np.abs(np.nan_to_num(each.amount))) for each in (past, rows))
     sender_means, receiver_means = (
         (np.bincount(nodes, past_amounts, node_count) + past_amounts.mean())

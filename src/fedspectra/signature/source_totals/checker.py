@@ -73,12 +73,14 @@ class SourceTotalsChecker:
         is_overdue = self._find_overdue_periods(periods, ages, time)
         if graph.time_kind == "date":
             ages += self._allowed_lateness  # The data time stands still for a day.
-        intervals = []
+        intervals: list[Interval] = []
         for statistic in SOURCE_STATISTICS:
             counts, is_agreeing = _count_faulty_rows(statistic, periods, incidents)
             min_row_count: float = _MIN_FAULTY_ROW_COUNT
             if statistic is SOURCE_DEFICIT:
-                counts[ages < self._allowed_lateness] = 0
+                is_recent = (counts > 0) & (ages < self._allowed_lateness)
+                counts[is_recent] = 0
+                is_agreeing &= ~np.logical_or.accumulate(is_recent)
                 min_row_count += _DRAIN_DELIVERY_COUNT * max(n for _, n in self._deliveries)
                 is_routine = _find_routine_deficits(histogram, periods, counts, ages, incidents)
                 counts[is_routine] = 0
