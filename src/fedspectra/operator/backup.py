@@ -17,7 +17,6 @@ from fedspectra.pki.authority import read_authority_digest
 from fedspectra.protocol.base import Digest, compute_digest
 from fedspectra.protocol.configuration import CONFIGURATION_FILE
 from fedspectra.protocol.errors import InputError, StorageError, VerificationError
-from fedspectra.protocol.manifest import Manifest
 from fedspectra.protocol.operator import (
     BACKUP_BLOB_DIRECTORY,
     BACKUP_FILE,
@@ -46,7 +45,7 @@ async def write_backup(operator: OperatorClient, directory: Path) -> BackupResul
     Files that `directory` already has are verified and kept. The backup file is replaced last, so
     an interrupted run leaves the previous backup usable. Raise `InputError`, and change nothing,
     if the cluster lacks a version or an audit record of that backup. Raise `StorageError`, and
-    keep that backup, if every replica has lost a blob that a restore needs.
+    keep that backup, if every replica has lost a blob of the latest version.
     """
     create_directory(directory, 0o700)
     with _lock_directory(directory):
@@ -133,12 +132,8 @@ async def _copy_versions(operator: OperatorClient, backup: Backup, directory: Pa
         return content
 
     head = decode_message(await copy_blob(backup.header_digest), VersionHeader)
-    staleness_limit = 0
-    if await _copy_if_stored(copy_blob(head.manifest_digest)):
-        manifest = decode_message(await copy_blob(head.manifest_digest), Manifest)
-        staleness_limit = manifest.policy.rounds.staleness_limit
     header_digest: Digest | None = backup.header_digest
-    missing_digests, depth = set[Digest](), 0
+    missing_digests = set[Digest]()
     while header_digest is not None:
         header = decode_message(await copy_blob(header_digest), VersionHeader)
         digests = header.blob_digests
@@ -146,14 +141,14 @@ async def _copy_versions(operator: OperatorClient, backup: Backup, directory: Pa
         missing_digests.update(
             digest for digest, is_copied in zip(digests, results, strict=True) if not is_copied
         )
-        if missing_digests and depth <= staleness_limit:
+        if missing_digests and header_digest == backup.header_digest:
             raise StorageError(
                 f"every replica has lost blob {min(missing_digests)} of version {header.version}, "
-                f"which a restore of version {backup.version} needs. No backup was written, and an "
-                "earlier one is unchanged. Copy the blob into a replica's blobs directory, or "
-                f"repeat the command after {staleness_limit + 1 - depth} more versions."
+                "which a restore of it needs. No backup was written, and an earlier one is "
+                "unchanged. Copy the blob into a replica's blobs directory, or repeat the command "
+                "after the next version."
             )
-        header_digest, depth = head.resolve_ancestor(header.parent_header_digest), depth + 1
+        header_digest = head.resolve_ancestor(header.parent_header_digest)
     return sorted(missing_digests)
 
 
