@@ -17,10 +17,10 @@ from fedspectra.protocol.tensors import NETWORK_PREFIX, Tensors
 from fedspectra.protocol.update import ModelVersion
 
 # journal/scoring-epoch.md has the tuning of the smoothing.
-_MIN_SHARED_RATE = 1 / 4
+_MIN_SHARED_RATE = 1 / 8
 _UNSMOOTHED_VERSION_COUNT = 10
 """Early versions improve quickly. The rate is this count over the version, down to its minimum."""
-_MIN_SMOOTHING_RATE = 1 / 16
+_MIN_SMOOTHING_RATE = 1 / 32
 _UNRELATED_DISTANCE = 0.5
 """At this relative distance between two versions, the later keeps none of the earlier's epoch."""
 _MAX_COUNT_FACTOR = 1.25

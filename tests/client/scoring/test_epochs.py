@@ -88,12 +88,12 @@ def test_next_version_continues_the_adaptation_but_a_very_different_one_does_not
 
 
 @pytest.mark.parametrize(
-    ("version", "rollback_version", "share"), [(51, 0, 1 / 4), (52, 0, 7 / 16), (52, 51, 1)]
+    ("version", "rollback_version", "share"), [(101, 0, 1 / 8), (102, 0, 15 / 64), (102, 101, 1)]
 )
 def test_shared_parameters_follow_gradually_except_after_a_rollback(
     bank, version, rollback_version, share
 ):
-    bank.model_version = replace(bank.model_version, version=50)
+    bank.model_version = replace(bank.model_version, version=100)
     first = get_epoch(bank).shared
     parameters = first | {"calibration": first["calibration"] + 1}
     bank.model_version = replace(
