@@ -115,7 +115,8 @@ def update_label_log(
     # The label of a deleted account stays, unless the labels table has another one for its id.
     is_retracted = find_account_rows(graph, others["key"]) >= 0
     is_retracted |= np.isin(others["key"], graph.read_unmatched_labels().keys)
-    is_retracted &= others["label"] > 0
+    # A conflict is no retraction: the entry keeps its time for when the conflict is settled.
+    is_retracted &= (others["label"] > 0) & ~np.isin(others["key"], graph.read_undecided_keys())
     others["label"][is_retracted], others["retracted_at"][is_retracted] = 0, window.end
     entries = np.insert(entries, keys.searchsorted(others["key"]), others)
     return LabelLog(entries, window, label_delay)

@@ -5,7 +5,7 @@ from collections.abc import Iterator
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.arrays import Float64Array, Int64Array
+from fedspectra.arrays import Float64Array, Int64Array, UInt64Array
 from fedspectra.graph.version import Graph
 from fedspectra.learning.bank_labels import BankLabels
 from fedspectra.learning.batch import Batch
@@ -17,6 +17,7 @@ from fedspectra.learning.label_log import find_account_rows
 from fedspectra.learning.labels import HELD_OUT_PERCENT, allocate_sample
 
 _OUTDATED_WINDOW_SHARE = 0.2
+_MIN_WINDOW_SHARE = 0.1
 _RECENT_DELAY_SHARE = 1 / 3
 """A label of this age, as a share of the label delay, has half the weight of a new one."""
 
@@ -33,7 +34,8 @@ class StoredStratum:
         assert log.window is not None
         table = np.concatenate([segment.examples for segment in self._segments])
         entries, rows = log.find_entries(table["key"]), find_account_rows(graph, table["key"])
-        is_valid, ages = ~_find_invalid_examples(examples), log.window.end - table["cutoff"]
+        is_valid = ~_find_invalid_examples(examples, graph.read_undecided_keys())
+        ages = log.window.end - table["cutoff"]
         self._labels, self._is_held_out = entries["label"], table["key"] % 100 < HELD_OUT_PERCENT
         self._class_counts = (bank_labels.target_counts + bank_labels.pending_counts).clip(min=1)
         _, self._captures = np.unique(table["cutoff"], return_inverse=True)
@@ -51,7 +53,10 @@ class StoredStratum:
             is_valid & (self._labels > 0) & is_due & (lead_times < 1) & (table["activity"] > 0)
         )
         # The longer before its label an example ends, the less likely the fraud had begun.
-        self._onset_probabilities = weights = 1 - lead_times[cases]
+        weights = 1 - lead_times[cases]
+        window_shares = (table["cutoff"] - table["start"])[cases] / log.window.length
+        # journal/late-labels.md has the tuning of the exponents.
+        self._validation_weights = weights**3 * window_shares.clip(_MIN_WINDOW_SHARE, 1) ** 4
         _, accounts = np.unique(table["key"][cases], return_inverse=True)
         weights = weights / np.bincount(accounts, weights).clip(min=1)[accounts]
         self.fraud_count = float(weights.sum())
@@ -70,9 +75,10 @@ class StoredStratum:
     def draw_validation_batch(self, size: int, minority_size: int) -> Batch:
         """Return at most `size` held-out examples, and `minority_size` of a smaller class.
 
-        It prefers cases whose fraud had surely begun, since no model can find the others.
+        It prefers cases whose fraud had surely begun, since no model can find the others, and
+        cases that show a whole window, as every scored account does.
         """
-        weights = self._add_controls(self._onset_probabilities**3) * self._is_held_out
+        weights = self._add_controls(self._validation_weights) * self._is_held_out
         return next(self._draw_batches(weights, 1, size, minority_size, np.random.default_rng(0)))
 
     def _add_controls(self, case_weights: Float64Array) -> Float64Array:
@@ -130,13 +136,17 @@ class StoredStratum:
         )
 
 
-def _find_invalid_examples(examples: Examples) -> NDArray[np.bool_]:
-    """Return whether each example shows a retracted label, or an incident touches it."""
+def _find_invalid_examples(examples: Examples, undecided_keys: UInt64Array) -> NDArray[np.bool_]:
+    """Return whether each example shows a retracted label, or an incident touches it.
+
+    An example is also invalid if `undecided_keys` has its account or a fraud label that it shows.
+    """
     retracted = examples.log.entries["key"][examples.log.entries["label"] == 0]
     corrected_periods = examples.origin.corrected_periods if examples.origin else None
     is_invalid = np.concatenate(
         [
-            each.find_examples_showing(retracted)
+            each.find_examples_showing(np.append(retracted, undecided_keys))
+            | np.isin(each.examples["key"], undecided_keys)
             | find_touched_examples(each, examples.incidents, corrected_periods)
             for each in examples.segments
         ]
