@@ -118,8 +118,8 @@ async def test_hung_ingest_shows_in_the_log_the_metrics_and_the_probe(
 
     modified_at = (files.source.transfers / "0.parquet").stat().st_mtime
     assert (
-        modified_at
-        <= get_metric(client, "data_timestamp_seconds")
+        pytest.approx(modified_at, abs=1e-3, rel=0)
+        == get_metric(client, "data_timestamp_seconds")
         == client.graphs.store.find_delivery_time()
     )
 

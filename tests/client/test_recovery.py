@@ -175,7 +175,21 @@ async def test_held_table_is_an_input_problem_and_predict_still_waits(files, cli
     await run_rounds(script)
 
 
-def test_delivery_time_is_when_the_newest_file_was_first_read(tmp_path, files):
+def test_file_keeps_its_age_after_a_downtime_and_a_rebuild(tmp_path, files):
+    health, now = Health(), int(time.time())
+    for index, age in enumerate([7500, 7200]):
+        if index:
+            files.append_part()
+        os.utime(files.source.transfers / f"{index}.parquet", (now - age, now - age))
+        files.ingest_into(graphs := ScoredGraphs(tmp_path / "state"))
+        health.record_ingest(graphs, now)
+    files.ingest_into(rebuilt := ScoredGraphs(tmp_path / "rebuilt"))
+    health.record_ingest(rebuilt, now)
+    assert health.delivery_times == pytest.approx((now - 7500, now - 7200), abs=1e-3, rel=0)
+    assert "the newest transfer file is 2:0" in health.list_delays()["data"]
+
+
+def test_delivery_time_is_never_in_the_future(tmp_path, files):
     graphs, health = ScoredGraphs(tmp_path / "state"), Health(delivery_times=(4e9,))
     files.append_part()
     os.utime(files.source.transfers / "0.parquet", (2000, 2000))
@@ -184,7 +198,8 @@ def test_delivery_time_is_when_the_newest_file_was_first_read(tmp_path, files):
     files.ingest_into(graphs)
     health.record_ingest(graphs, started_at)
     (delivered_at,) = health.delivery_times
-    assert started_at <= delivered_at <= time.time()
+    changed_at = (files.source.transfers / "1.parquet").stat().st_ctime
+    assert delivered_at == pytest.approx(changed_at, abs=1e-3, rel=0)
 
     assert graphs.store.ingest(replace(files.source, negative_amounts=True)).new_row_start == 0
     assert graphs.store.find_delivery_time() == delivered_at

@@ -170,11 +170,11 @@ class GraphStore:
         return snapshot_id in _list_versions(self._snapshots)
 
     def find_delivery_time(self) -> float:
-        """Return the Unix time at which the newest stored transfer part was first read, or 0."""
+        """Return the Unix time at which the newest stored transfer part was delivered, or 0."""
         with self._lock_file("delete.lock", fcntl.LOCK_SH):
             record = self._read_latest_record()
         parts, now = record.source.transfers if record else (), time.time()
-        return max((part.read_at for part in parts if part.read_at <= now), default=0)
+        return max((part.delivered_at for part in parts if part.delivered_at <= now), default=0)
 
     def open_version(self, version: str) -> Graph:
         """Return the snapshot or the repaired graph whose id is `version`."""

@@ -1,5 +1,6 @@
 """The interface between a table's storage and its readers: `Source`, `Listing` and `Part`."""
 
+import math
 import zlib
 from collections.abc import Sequence
 from typing import NamedTuple, Protocol, Self
@@ -63,6 +64,13 @@ class Part(msgspec.Struct, frozen=True, cache_hash=True):
     def open(self) -> pa.NativeFile:
         """Return the content as a seekable file, which is closed with its last reference."""
         raise InputError(f"{self.name}: the content of revision {self.revision} is unavailable.")
+
+    def read_write_time(self) -> float:
+        """Return the Unix time at which the source says this revision was written, or infinity.
+
+        It is by the writer's clock, so it bounds the age of the data but never orders any rows.
+        """
+        return math.inf
 
     def exists(self) -> bool:
         """Return False if the part is known to have been deleted or moved since its listing."""

@@ -22,8 +22,8 @@ class IngestedPart(msgspec.Struct, frozen=True, gc=False):
     revision: str
     row_count: int
     formats: dict[str, str] = msgspec.field(default_factory=dict)
-    read_at: float = 0
-    """The Unix time at which the store first read this revision."""
+    delivered_at: float = 0
+    """The Unix time of the revision's write by its source, or of its first read if earlier."""
     is_refused: bool = False
     """Only an earlier reader has accepted this revision, so it does not count as read."""
 

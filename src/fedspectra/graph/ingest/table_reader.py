@@ -73,8 +73,8 @@ class TableReader:
         self._formats = SharedFormats((part.key, part.formats) for part in stored_parts)
         self._endpoints = EndpointChecker(builder, table, sub_accounts.account_formats)
         self._sub_accounts = sub_accounts
-        self._read_times = {
-            (old.key, old.revision): old.read_at for old in plan.stored.get_parts(name)
+        self._delivery_times = {
+            (old.key, old.revision): old.delivered_at for old in plan.stored.get_parts(name)
         }
         self._added: list[IngestedPart] = []
         self._is_builder_valid = True
@@ -259,7 +259,9 @@ class TableReader:
             self._builder.finish_part(name, summaries)
         elif self._name == "accounts":
             self._sub_accounts.add_account_formats(formats)
-        read_at = self._read_times.get((name, part.revision), time.time())
+        delivered_at = self._delivery_times.get((name, part.revision))
+        if delivered_at is None:
+            delivered_at = min(time.time(), part.read_write_time())
         self._added.append(
-            IngestedPart(name, part.size, part.revision, row_count, dict(formats), read_at)
+            IngestedPart(name, part.size, part.revision, row_count, dict(formats), delivered_at)
         )

@@ -80,7 +80,7 @@ def _add_revisions(content: msgspec.Raw) -> bytes:
         for part in record["source"][table]:
             times = part["modified_ns"], part.get("changed_ns", 0)
             part |= {"key": part["path"], "revision": format_file_revision(part["size"], *times)}
-            part["read_at"] = min(times) / 1e9
+            part["delivered_at"] = min(times) / 1e9
     return msgspec.json.encode(record)
 
 

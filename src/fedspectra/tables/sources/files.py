@@ -43,6 +43,10 @@ class FilePart(Part, frozen=True):
             )
         return pa.OSFile(os.fsencode(_unescape_name(self.name)), memory_pool=MEMORY_POOL)
 
+    def read_write_time(self) -> float:
+        # The inode's change time limits a modification time in the future.
+        return min(map(int, self.revision.partition("+")[0].split(":")[1:])) / 1e9
+
     def exists(self) -> bool:
         return os.path.lexists(_unescape_name(self.name))
 

@@ -1,5 +1,6 @@
 """A table in an S3-compatible object store."""
 
+import math
 import os
 import threading
 import time
@@ -91,6 +92,12 @@ class ObjectPart(Part, frozen=True):
     @property
     def is_remote(self) -> bool:
         return True
+
+    def read_write_time(self) -> float:
+        revision = self.revision.partition("+")[0]
+        if revision == _LOGGED_REVISION:
+            return float((_stat_object(self.name).mtime_ns or math.inf) / 1e9)
+        return float(revision.rpartition(":")[2])
 
     def open(self) -> pa.NativeFile:
         if self.size > _MAX_DOWNLOADED_BYTES:
