@@ -7,6 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedspectra.graph.index.adjacency import Adjacency, Segment
+from fedspectra.graph.index.newest import compute_max_times
 from fedspectra.graph.index.node_table import NodeTable
 from fedspectra.graph.index.row_index import build_row_index
 from fedspectra.graph.storage.snapshot import ENDPOINT_COLUMNS, LoadedSnapshot
@@ -72,7 +73,9 @@ class AppliedOverlay:
             adjacency = adjacency.hide_rows(self._is_hidden, self._find_nodes(column), node_count)
         if self.added_count:
             index = build_row_index(self.added_columns[name], node_count)
-            adjacency = adjacency.append_segment(Segment(len(column), index))
+            times = self.added_columns.get("timestamp")
+            max_times = None if times is None else compute_max_times(times)
+            adjacency = adjacency.append_segment(Segment(len(column), index, times, max_times))
         return adjacency
 
     def find_changed_rows(

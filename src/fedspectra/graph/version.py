@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 
 from fedspectra.graph import memory
 from fedspectra.graph.index.adjacency import Adjacency
+from fedspectra.graph.index.newest import Newest
 from fedspectra.graph.index.selection import NO_FANOUT
 from fedspectra.graph.overlay import AppliedOverlay
 from fedspectra.graph.row_summary import classify_times
@@ -355,6 +356,11 @@ class Graph:
         nodes = np.require(nodes, np.uint32, ["C", "W"])
         rows, owners = self._get_adjacency(direction).find_rows(nodes, offsets, positions)
         return Neighborhoods(offsets, self._read_owned_rows(rows, owners, direction, columns))
+
+    def find_newest(self, nodes: NDArray[np.uint32], direction: Direction) -> Newest:
+        """Return the positions, as in `read_positions`, of the newest transfers of `nodes`."""
+        nodes = _check_indices("nodes", nodes, self.node_count)
+        return self._get_adjacency(direction).find_newest(nodes)
 
     def _select_transfers(
         self,

@@ -20,7 +20,7 @@ from fedspectra.learning.inputs.sampling import (
     merge_partners,
     sort_by_time,
 )
-from fedspectra.learning.inputs.selection import select_positions
+from fedspectra.learning.inputs.selection import include_newest, select_positions
 from fedspectra.learning.inputs.transfer_codes import COLUMNS, encode_transfers
 from fedspectra.learning.states import compress_states, read_states
 
@@ -110,6 +110,8 @@ def _sample_copies(
     for side, direction in enumerate(DIRECTIONS):
         offsets, positions = select_positions(tables.degrees[side], tables.node_keys.copy(), 0)
         has_payment = payments.nodes[indices, side] == nodes
+        added_times = np.where(has_payment, payments.timestamps[indices], np.nan)
+        include_newest(graph, stored_nodes, direction, offsets, positions, added_times)
         is_stored, last = np.ones(len(positions), np.bool_), offsets[1:][has_payment] - 1
         is_stored[last] = False
         stored_offsets = offsets - np.append(0, has_payment.cumsum())

@@ -10,10 +10,17 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.arrays import UInt32Array
+from fedspectra.arrays import Float64Array, UInt32Array
+from fedspectra.graph.index.newest import Newest, create_scan_cache, find_newest
 from fedspectra.graph.index.row_index import RowIndex
 from fedspectra.graph.index.scans import copy_rows, count_kept_rows, replace_entries
-from fedspectra.graph.index.selection import SegmentTable, find_rows, select_rows, write_degrees
+from fedspectra.graph.index.selection import (
+    ARRAY_COUNT,
+    SegmentTable,
+    find_rows,
+    select_rows,
+    write_degrees,
+)
 from fedspectra.kernels.gather import concatenate_words
 from fedspectra.kernels.threads import is_parallel, run_in_parallel
 
@@ -26,6 +33,10 @@ class Segment:
 
     first_row: int
     index: RowIndex
+    times: Float64Array | None = None
+    """The timestamps of the index's rows, if the graph has any."""
+    max_times: Float64Array | None = None
+    """`compute_max_times(times)`."""
 
 
 class Adjacency:
@@ -36,6 +47,7 @@ class Adjacency:
         self._removal = removal
         self._table = _create_table(segments)
         self._removal_table = _create_table([] if removal is None else [Segment(0, removal)])
+        self._scan_cache = create_scan_cache(sum(len(each.index.rows) for each in segments))
 
     def hide_rows(
         self,
@@ -89,6 +101,9 @@ class Adjacency:
         """Return the row and the node of each of `positions`, which `offsets` groups by node."""
         return find_rows(nodes, self._table, self._removal_table, offsets, positions)
 
+    def find_newest(self, nodes: UInt32Array) -> Newest:
+        return find_newest(nodes, self._table, self._removal_table, self._scan_cache)
+
     def select_rows(
         self, nodes: UInt32Array, fanout: int, seed: int, node_keys: NDArray[np.uint64]
     ) -> tuple[NDArray[np.int64], UInt32Array, UInt32Array]:
@@ -109,9 +124,15 @@ class Adjacency:
 
 def _create_table(segments: Sequence[Segment]) -> SegmentTable:
     arrays = [
-        (0, 0) if array is None else (array.ctypes.data, len(array))
-        for segment in segments
-        for array in (segment.index.nodes, segment.index.offsets, segment.index.rows)
+        (0, 0) if array is None else (array.ctypes.data, array.nbytes // 4)
+        for each in segments
+        for array in (
+            each.index.nodes,
+            each.index.offsets,
+            each.index.rows,
+            each.times,
+            each.max_times,
+        )
     ]
     first_rows = np.array([segment.first_row for segment in segments], np.int64)
-    return SegmentTable(np.array(arrays, np.int64).reshape(-1, 3, 2), first_rows)
+    return SegmentTable(np.array(arrays, np.int64).reshape(-1, ARRAY_COUNT, 2), first_rows)

@@ -4,7 +4,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedspectra.arrays import UInt32Array
-from fedspectra.graph.index.selection import SegmentTable, find_ranges
+from fedspectra.graph.index.selection import ROWS, SegmentTable, find_ranges
 from fedspectra.kernels.compilation import compile_inline_kernel, compile_kernel
 from fedspectra.kernels.memory import prefetch, view_words
 
@@ -22,7 +22,7 @@ def copy_rows(nodes: UInt32Array, segments: SegmentTable) -> tuple[NDArray[np.in
             offsets[index + 1] += ranges[segment, index, 1] - ranges[segment, index, 0]
     rows, cursors = np.empty(offsets[-1], np.uint32), offsets.copy()
     for segment in range(len(ranges)):
-        stored = view_words(segments.arrays[segment, 2])
+        stored = view_words(segments.arrays[segment, ROWS])
         first_row, index = np.uint32(segments.first_rows[segment]), 0
         while index < len(nodes):
             prefetch(stored, ranges[segment, min(index + _PREFETCH_NODE_COUNT, len(nodes) - 1), 0])

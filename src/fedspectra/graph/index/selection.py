@@ -16,6 +16,8 @@ from fedspectra.kernels.hashing import mix_bits
 from fedspectra.kernels.memory import PREFETCH_DISTANCE, prefetch, view_words
 
 NO_FANOUT = 2**32
+NODES, OFFSETS, ROWS, TIMES, MAX_TIMES = range(ARRAY_COUNT := 5)
+"""The arrays of a `Segment`, in a `SegmentTable`."""
 _MIN_INT32, _MAX_INT32 = -(2**31), 2**31 - 1
 
 
@@ -23,7 +25,7 @@ class SegmentTable(NamedTuple):
     """Row indexes by address, because a tuple's length would be part of the kernel's type."""
 
     arrays: NDArray[np.int64]
-    """[segment, (nodes, offsets, rows), (address, length)]. `nodes` is empty in a dense index."""
+    """[segment, array, (address, length in 32-bit words)]. An array that is None is empty."""
     first_rows: NDArray[np.int64]
 
 
@@ -69,7 +71,7 @@ def select_rows(
             simd.store(entries, first + block, positions, count - block)
             simd.store(owners, first + block, nodes[index], count - block)
     if len(removed_ranges):
-        _skip_removed(offsets, removed_ranges[0], view_words(removal.arrays[0, 2]), entries)
+        _skip_removed(offsets, removed_ranges[0], view_words(removal.arrays[0, ROWS]), entries)
     _resolve_positions(offsets, ranges, segments, entries)
     return offsets, entries, owners
 
@@ -97,7 +99,7 @@ def find_rows(
         for block in range(start, stop, simd.LANE_COUNT):
             simd.store(owners, block, node, stop - block)
     if len(removed_ranges):
-        _skip_removed(offsets, removed_ranges[0], view_words(removal.arrays[0, 2]), entries)
+        _skip_removed(offsets, removed_ranges[0], view_words(removal.arrays[0, ROWS]), entries)
     _resolve_positions(offsets, ranges, segments, entries)
     return entries, owners
 
@@ -111,10 +113,13 @@ def write_degrees(
     for sign, table in ((1, segments), (-1, removal)):
         for segment in range(len(table.first_rows)):
             nodes, offsets = (
-                view_words(table.arrays[segment, 0]),
-                view_words(table.arrays[segment, 1]),
+                view_words(table.arrays[segment, NODES]),
+                view_words(table.arrays[segment, OFFSETS]),
             )
-            rows, expired_count = view_words(table.arrays[segment, 2]), -table.first_rows[segment]
+            rows, expired_count = (
+                view_words(table.arrays[segment, ROWS]),
+                -table.first_rows[segment],
+            )
             count = np.int64(len(offsets) - 1)
             first, last = np.minimum(start, count), np.minimum(stop, count)
             if len(nodes):
@@ -132,9 +137,9 @@ def find_ranges(nodes: UInt32Array, segments: SegmentTable) -> NDArray[np.int64]
     """Return [segment, node, (start, stop)]: where each node's unexpired rows are."""
     ranges = np.empty((len(segments.first_rows), len(nodes), 2), np.int64)
     for segment in range(len(ranges)):
-        indexed_nodes = view_words(segments.arrays[segment, 0])
-        offsets = view_words(segments.arrays[segment, 1])
-        rows = view_words(segments.arrays[segment, 2])
+        indexed_nodes = view_words(segments.arrays[segment, NODES])
+        offsets = view_words(segments.arrays[segment, OFFSETS])
+        rows = view_words(segments.arrays[segment, ROWS])
         count, expired_count = np.int64(len(offsets) - 1), -segments.first_rows[segment]
         position = np.int64(0)
         for index in range(len(nodes)):
@@ -233,7 +238,7 @@ def _resolve_positions(
     cursors = offsets.copy()
     skipped_counts = np.zeros(node_count, np.int64)
     for segment in range(len(ranges)):
-        rows, first_row = view_words(segments.arrays[segment, 2]), segments.first_rows[segment]
+        rows, first_row = view_words(segments.arrays[segment, ROWS]), segments.first_rows[segment]
         for index in range(node_count):
             prefetch(rows, ranges[segment, min(index + PREFETCH_DISTANCE, node_count - 1), 0])
             base = ranges[segment, index, 0] - skipped_counts[index]

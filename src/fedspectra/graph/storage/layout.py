@@ -48,6 +48,8 @@ class SegmentLayout(msgspec.Struct, frozen=True):
     start: int
     stop: int
     indexes: dict[Direction, IndexLayout]
+    max_times: ArrayReference | None = None
+    """`Segment.max_times`. None without timestamps, and before format version 4."""
 
 
 class OrderLayout(msgspec.Struct, frozen=True):

@@ -3,6 +3,7 @@
 from msgspec.structs import replace
 
 from fedspectra.arrays import UInt32Array
+from fedspectra.graph.index.newest import compute_max_times
 from fedspectra.graph.index.row_index import sort_rows
 from fedspectra.graph.progress import ProgressLog
 from fedspectra.graph.storage.arrays import ArrayStorage
@@ -24,7 +25,11 @@ def index_new_rows(
         endpoints = storage.load_array(transfers.columns[name])[start:]
         indexes[direction] = _write_index(storage, name, endpoints, node_count)
         progress.add_items(len(endpoints))
-    return replace(transfers, segments=(*transfers.segments, SegmentLayout(start, stop, indexes)))
+    segment = SegmentLayout(start, stop, indexes)
+    if times := transfers.columns.get("timestamp"):
+        max_times = compute_max_times(storage.load_array(times)[start:])
+        segment = replace(segment, max_times=storage.save_array("max_times", max_times))
+    return replace(transfers, segments=(*transfers.segments, segment))
 
 
 def expire_rows(transfers: TransfersLayout, row_count: int) -> TransfersLayout:

@@ -7,8 +7,10 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from fedspectra.arrays import Float64Array
 from fedspectra.graph.index.account_rows import AccountRows
 from fedspectra.graph.index.adjacency import Adjacency, Segment
+from fedspectra.graph.index.newest import compute_max_times
 from fedspectra.graph.index.node_table import MISSING, NodeTable
 from fedspectra.graph.index.row_index import RowIndex
 from fedspectra.graph.storage.account_ids import AccountIds
@@ -136,11 +138,25 @@ class LoadedSnapshot:
         transfers = self.layout.transfers
         segments = tuple(
             Segment(
-                segment.start - transfers.expired_count, self._get_index(segment.indexes[direction])
+                segment.start - transfers.expired_count,
+                self._get_index(segment.indexes[direction]),
+                *times,
             )
-            for segment in transfers.segments
+            for segment, times in zip(transfers.segments, self._segment_times, strict=True)
         )
         return Adjacency(segments)
+
+    @cached_property
+    def _segment_times(self) -> list[tuple[Float64Array, ...]]:
+        """The `times` and `max_times` of each segment, or neither without timestamps."""
+        transfers = self.layout.transfers
+        if (column := transfers.columns.get("timestamp")) is None:
+            return [()] * len(transfers.segments)
+        return [
+            (times, self.arrays[each.max_times] if each.max_times else compute_max_times(times))
+            for each in transfers.segments
+            for times in [self.arrays[column][each.start : each.stop]]
+        ]
 
     def _get_index(self, layout: IndexLayout) -> RowIndex:
         nodes = None if layout.nodes is None else self.arrays[layout.nodes]

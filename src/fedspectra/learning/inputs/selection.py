@@ -1,8 +1,9 @@
-"""Chooses the transfers of a node that the model reads: the latest ones, and random others."""
+"""Chooses the transfers of a node that the model reads: the last, the newest and random ones."""
 
 import numpy as np
 
-from fedspectra.arrays import Int64Array, UInt32Array, UInt64Array
+from fedspectra.arrays import Float64Array, Int64Array, UInt32Array, UInt64Array
+from fedspectra.graph.index.newest import NEWEST_COUNT, Newest
 from fedspectra.graph.transfers import Direction, Neighborhoods
 from fedspectra.graph.version import Graph
 from fedspectra.kernels.compilation import compile_inline_kernel, compile_kernel
@@ -17,6 +18,8 @@ LATEST_COUNT = 8
 # A vector has a lane for each sampled transfer of one node and direction.
 load, broadcast, get_lane_indices = define_vectors(FANOUT)
 _RESERVOIR_SIZE = FANOUT - LATEST_COUNT
+_REPLACEMENT_STRIDE = 7
+"""It has no common factor with `_RESERVOIR_SIZE`."""
 
 
 def get_degrees(graph: Graph, direction: Direction) -> UInt32Array:
@@ -30,7 +33,53 @@ def select_transfers(
     """Return the at most `FANOUT` sampled transfers of each of `nodes`, in row order."""
     degrees = get_degrees(graph, direction)[nodes]
     offsets, positions = select_positions(degrees, graph.node_keys[nodes], seed)
+    include_newest(graph, nodes, direction, offsets, positions)
     return graph.read_positions(nodes, direction, offsets, positions, COLUMNS)
+
+
+def include_newest(
+    graph: Graph,
+    nodes: UInt32Array,
+    direction: Direction,
+    offsets: Int64Array,
+    positions: UInt32Array,
+    added_times: Float64Array | None = None,
+) -> None:
+    """Add each node's newest transfers to the `offsets` and `positions` of `select_positions`.
+
+    If the rows are in time order, nothing changes. `added_times` has for each of `nodes` the
+    timestamp of a last transfer that `graph` lacks, or NaN.
+    """
+    if len(hubs := np.flatnonzero(np.diff(offsets) == FANOUT)):
+        newest = graph.find_newest(nodes[hubs], direction)
+        if added_times is not None:
+            newest.positions[added_times[hubs] >= newest.times[:, -1], -1] = -1
+        _replace_positions(offsets[hubs], newest, positions)
+
+
+@compile_kernel
+def _replace_positions(starts: Int64Array, newest: Newest, positions: UInt32Array) -> None:
+    """Put the `newest` into the samples of `FANOUT` ascending `positions` from each of `starts`.
+
+    They replace positions of the reservoir, evenly spread over it.
+    """
+    for index, start in enumerate(starts):
+        lane = 0
+        for rank in range(NEWEST_COUNT):
+            position = newest.positions[index, rank]
+            if position < 0 or count_true_lanes(load(positions, start) == position):
+                continue
+            is_newest = True
+            while is_newest:
+                lane, is_newest = (lane + _REPLACEMENT_STRIDE) % _RESERVOIR_SIZE, False
+                for other in range(NEWEST_COUNT):
+                    is_newest |= newest.positions[index, other] == positions[start + lane]
+            target = start + lane
+            while target > start and positions[target - 1] > position:
+                positions[target], target = positions[target - 1], target - 1
+            while positions[target + 1] < position:
+                positions[target], target = positions[target + 1], target + 1
+            positions[target] = position
 
 
 @compile_kernel
