@@ -1,27 +1,57 @@
 """Finds the nodes whose own data differs between two graph versions."""
 
-from collections import Counter
-from collections.abc import Iterable
-from typing import Any
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Iterator
+from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 
 from fedspectra.arrays import Int64Array, UInt32Array, UInt64Array
-from fedspectra.graph.transfers import TransferPart
+from fedspectra.graph.index.node_set import NodeSet
+from fedspectra.graph.transfers import Column, TransferPart, Transfers
 from fedspectra.graph.version import Graph
 from fedspectra.kernels.compilation import compile_kernel, view_read_only
 from fedspectra.kernels.hashing import MIX_INCREMENT, mix_bits
 from fedspectra.kernels.threads import run_in_parallel
 
 _CHUNK_SIZE = 1 << 20
+_COLUMNS: tuple[Column, ...] = ("amount", "timestamp")
+_NO_ROWS = np.empty(0, np.uint32)
+
+
+class _OwnRows(NamedTuple):
+    """The transfers of `graph` that another graph version may lack."""
+
+    graph: Graph
+    ranges: list[range]
+    """Of rows, which include hidden ones."""
+    visible_rows: list[UInt32Array]
+
+    def iter_transfers(self, columns: tuple[Column, ...]) -> Iterator[Transfers]:
+        for rows in self.ranges:
+            for start in rows[::_CHUNK_SIZE]:
+                stop = min(start + _CHUNK_SIZE, rows.stop)
+                chunk = self.graph.slice_transfers(start, stop, columns)
+                if len(hidden := _list_hidden_offsets(self.graph, start, stop - start)):
+                    chunk = chunk.select_rows(np.delete(np.arange(len(chunk)), hidden))
+                yield chunk
+        added = np.arange(self.graph.snapshot_row_count, self.graph.row_count, dtype=np.uint32)
+        for indices in (*self.visible_rows, added):
+            for start in range(0, len(indices), _CHUNK_SIZE):
+                yield self.graph.read_transfers(indices[start : start + _CHUNK_SIZE], columns)
 
 
 def has_same_node_indices(graph: Graph, earlier: Graph) -> bool:
     """Return whether each node of `earlier` has the same index in `graph`."""
-    if graph.node_count < earlier.node_count:
-        return False
-    return len(_find_differences([(graph.node_keys, earlier.node_keys)], earlier.node_count)) == 0
+    keys, earlier_keys = graph.node_keys, earlier.node_keys
+
+    def compare_chunk(start: int, stop: int) -> bool:
+        return np.array_equal(keys[start:stop], earlier_keys[start:stop])
+
+    return len(keys) >= len(earlier_keys) and (
+        keys.ctypes.data == earlier_keys.ctypes.data  # Appended snapshots share one mapping.
+        or all(run_in_parallel(compare_chunk, len(earlier_keys), chunk_size=_CHUNK_SIZE))
+    )
 
 
 def list_other_parts(graph: Graph, digests: Iterable[str]) -> list[TransferPart]:
@@ -41,21 +71,46 @@ def find_changed_nodes(graph: Graph, earlier: Graph) -> UInt32Array:
     transfers has another amount or time, or if its account does by `find_changed_accounts`. Only
     the parts that are not in both graphs are read.
     """
-    pairs: list[tuple[NDArray[Any], NDArray[Any]]] = [
-        (_sum_row_hashes(graph, earlier), _sum_row_hashes(earlier, graph)),
-        (graph.out_degree, earlier.out_degree),
-        (graph.in_degree, earlier.in_degree),
-        (graph.account_rows >= 0, earlier.account_rows >= 0),
+    has_same_indices = has_same_node_indices(graph, earlier)
+
+    def convert_nodes(nodes: UInt32Array, source: Graph) -> UInt32Array:
+        """Return the indices in `graph` of the `nodes` of `source`. A missing one is the count."""
+        if has_same_indices or source is graph:
+            return np.require(nodes, requirements="W")
+        found = graph.find_nodes(source.node_keys[nodes]).view(np.uint32)
+        return np.minimum(found, np.uint32(graph.node_count))
+
+    sides = _separate_rows(graph, earlier)
+    endpoints = (
+        convert_nodes(nodes, side.graph)
+        for side in sides
+        for chunk in side.iter_transfers(())
+        for nodes in (chunk.src, chunk.dst)
+    )
+    candidates = NodeSet.from_arrays(endpoints, graph.node_count + 1)
+    checksums = np.zeros((2, len(candidates)), np.uint32)
+    for side, sums in zip(sides, checksums, strict=True):
+        for chunk in side.iter_transfers(_COLUMNS):
+            hashes = _hash_transfers(chunk, side.graph.node_keys)
+            for nodes in (chunk.src, chunk.dst):
+                np.add.at(sums, candidates.find_indices(convert_nodes(nodes, side.graph)), hashes)
+    changed = [
+        candidates.list_nodes(0, len(candidates))[checksums[0] != checksums[1]],
+        graph.account_nodes[find_changed_accounts(graph, earlier)],
+        # Unlike another unlabelled account, an undecided one never counts as legitimate.
+        np.setxor1d(
+            graph.account_nodes[graph.undecided_accounts],
+            convert_nodes(earlier.account_nodes[earlier.undecided_accounts], earlier),
+        ),
     ]
-    if has_same_node_indices(graph, earlier):
-        is_changed = np.zeros(graph.node_count, np.bool_)
-        is_changed[earlier.node_count :] = True
-    else:
-        nodes = earlier.find_nodes(graph.node_keys)
-        is_changed, pairs = nodes < 0, [(own, other[nodes]) for own, other in pairs]
-    is_changed[_find_differences(pairs, len(pairs[0][1]))] = True
-    is_changed[graph.account_nodes[find_changed_accounts(graph, earlier)]] = True
-    return np.flatnonzero(is_changed).astype(np.uint32)
+    if has_same_indices:
+        changed.append(np.arange(earlier.node_count, graph.node_count, dtype=np.uint32))
+    if graph.storage.layout.accounts.nodes.name != earlier.storage.layout.accounts.nodes.name:
+        nodes = convert_nodes(earlier.account_nodes, earlier)
+        changed.append(nodes[graph.account_rows.take(nodes, mode="clip") < 0])
+    union = NodeSet.from_arrays(changed, graph.node_count + 1)
+    nodes = union.list_nodes(0, len(union))
+    return nodes[nodes < graph.node_count]
 
 
 def find_changed_accounts(graph: Graph, earlier: Graph) -> Int64Array:
@@ -94,39 +149,59 @@ def find_changed_accounts(graph: Graph, earlier: Graph) -> Int64Array:
     )
 
 
-def _find_differences(pairs: list[tuple[NDArray[Any], NDArray[Any]]], count: int) -> Int64Array:
-    """Return the indices below `count` at which the two arrays of any of `pairs` differ."""
+def _separate_rows(graph: Graph, earlier: Graph) -> tuple[_OwnRows, _OwnRows]:
+    """Return the rows of `graph` and of `earlier` that are not visible in a part of both."""
+    own, other = _OwnRows(graph, [], []), _OwnRows(earlier, [], [])
+    unmatched: defaultdict[str, list[TransferPart]] = defaultdict(list)
+    for part in reversed(earlier.transfer_parts):
+        unmatched[part.digest].append(part)
+    runs: list[tuple[int, int, int]] = [(0, 0, 0)]  # Both graphs' first rows, and the row count.
+    for part in graph.transfer_parts:
+        if not unmatched[part.digest]:
+            own.ranges.append(range(part.start, part.stop))
+            continue
+        match, (start, earlier_start, count) = unmatched[part.digest].pop(), runs[-1]
+        if (part.start, match.start) == (start + count, earlier_start + count):
+            runs[-1] = start, earlier_start, part.stop - start
+        else:
+            runs.append((part.start, match.start, part.stop - part.start))
+    other.ranges.extend(
+        range(each.start, each.stop) for parts in unmatched.values() for each in parts
+    )
+    for start, earlier_start, count in runs:
+        hidden = _list_hidden_offsets(graph, start, count)
+        earlier_hidden = _list_hidden_offsets(earlier, earlier_start, count)
+        if not np.array_equal(hidden, earlier_hidden):
+            shown = np.setdiff1d(earlier_hidden, hidden, assume_unique=True)
+            own.visible_rows.append(shown + np.uint32(start))
+            shown = np.setdiff1d(hidden, earlier_hidden, assume_unique=True)
+            other.visible_rows.append(shown + np.uint32(earlier_start))
+    return own, other
 
-    def compare_chunk(start: int, stop: int) -> Int64Array:
-        masks = [left[start:stop] != right[start:stop] for left, right in pairs]
-        return start + np.flatnonzero(np.any(masks, axis=0))
 
-    chunks = run_in_parallel(compare_chunk, count, chunk_size=_CHUNK_SIZE)
-    return np.concatenate([np.empty(0, np.int64), *chunks])
+def _list_hidden_offsets(graph: Graph, start: int, count: int) -> UInt32Array:
+    """Return the hidden ones among `count` rows from `start`, relative to `start`."""
+    rows = graph.overlay.removed_rows if graph.overlay else _NO_ROWS
+    first, last = rows.searchsorted(np.array([start, start + count], np.uint32))
+    return rows[first:last] - np.uint32(start)
 
 
-def _sum_row_hashes(graph: Graph, other: Graph) -> UInt32Array:
-    """Return for each node a checksum of its transfers in the parts that `other` lacks."""
-    sums, keys = np.zeros(graph.node_count, np.uint32), view_read_only(graph.node_keys)
-    for part in list_other_parts(graph, (each.digest for each in other.transfer_parts)):
-        for start in range(part.start, part.stop, _CHUNK_SIZE):
-            stop = min(start + _CHUNK_SIZE, part.stop)
-            rows = graph.slice_transfers(start, stop, ("amount", "timestamp"))
-            values = np.zeros(len(rows), np.uint64)
-            if rows.amount is not None:
-                values += rows.amount.view(np.uint32) * np.uint64(MIX_INCREMENT)
-            if rows.timestamp is not None:
-                values += rows.timestamp.view(np.uint64)
-            _add_row_hashes(view_read_only(rows.src), view_read_only(rows.dst), values, keys, sums)
-    return sums
+def _hash_transfers(transfers: Transfers, node_keys: UInt64Array) -> UInt32Array:
+    """Return a hash of each transfer's ids, amount and timestamp."""
+    values = np.zeros(len(transfers), np.uint64)
+    if transfers.amount is not None:
+        values += transfers.amount.view(np.uint32) * np.uint64(MIX_INCREMENT)
+    if transfers.timestamp is not None:
+        values += transfers.timestamp.view(np.uint64)
+    src, dst = view_read_only(transfers.src), view_read_only(transfers.dst)
+    return _mix_endpoints(src, dst, values, view_read_only(node_keys))
 
 
 @compile_kernel
-def _add_row_hashes(
-    src: UInt32Array, dst: UInt32Array, values: UInt64Array, keys: UInt64Array, sums: UInt32Array
-) -> None:
-    """Add a hash of each row's node `keys` and `values` to the `sums` of both of its nodes."""
+def _mix_endpoints(
+    src: UInt32Array, dst: UInt32Array, values: UInt64Array, keys: UInt64Array
+) -> UInt32Array:
+    hashes = np.empty(len(values), np.uint32)
     for row, value in enumerate(values):
-        row_hash = np.uint32(mix_bits(mix_bits(keys[src[row]] + value) + keys[dst[row]]))
-        sums[src[row]] += row_hash
-        sums[dst[row]] += row_hash
+        hashes[row] = mix_bits(mix_bits(keys[src[row]] + value) + keys[dst[row]])
+    return hashes

@@ -10,9 +10,9 @@ import numpy as np
 from torch import Tensor
 
 from fedspectra.arrays import UInt32Array
+from fedspectra.graph.index.node_set import NodeSet
 from fedspectra.kernels.gather import allocate_records
 from fedspectra.learning.inputs.label_evidence import LabelSets
-from fedspectra.learning.node_set import NodeSet
 from fedspectra.learning.record_file import RecordFile
 from fedspectra.learning.states import compress_states, read_states
 

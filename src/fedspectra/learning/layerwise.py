@@ -14,6 +14,7 @@ import torch
 from torch import Tensor
 
 from fedspectra.arrays import Float32Array, UInt32Array
+from fedspectra.graph.index.node_set import NodeSet
 from fedspectra.graph.progress import ProgressLog
 from fedspectra.kernels.threads import run_in_parallel
 from fedspectra.learning.hop_states import HopStates
@@ -21,7 +22,6 @@ from fedspectra.learning.inputs.builder import InputBuilder
 from fedspectra.learning.inputs.sampling import merge_partners
 from fedspectra.learning.inputs.selection import FANOUT
 from fedspectra.learning.network import Network
-from fedspectra.learning.node_set import NodeSet
 from fedspectra.protocol.errors import ConfigurationError
 
 _CHUNK_VALUE_COUNT = 12_000_000

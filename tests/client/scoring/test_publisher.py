@@ -152,3 +152,19 @@ def test_deleted_account_loses_its_score_when_the_table_is_reordered_during_a_pa
 
     assert 0 not in bank.predict_scores()["account_id"]
     assert has_scores(bank.output_directory, bank.predict_scores())
+
+
+def test_conflict_of_an_unlabelled_account_reaches_the_scores_of_its_partners(bank):
+    labels = pl.when(pl.col("label") == 1, pl.col("account_id") != 5).then("label")
+    bank.accounts.with_columns(labels).write_parquet(bank.directory / "accounts" / "0.parquet")
+    bank.deliver_transfer(1, 2)
+    bank.publish_until_idle()
+    for label, name in enumerate(("a", "b")):
+        rows = pl.DataFrame({"account_id": [5], "label": [label]})
+        rows.write_parquet(bank.directory / "labels" / f"{name}.parquet")
+    bank.deliver_transfer(1, 2)
+
+    bank.publish_until_idle()
+
+    assert bank.graphs.current.graph.undecided_accounts.tolist() == [5]
+    assert has_scores(bank.output_directory, bank.predict_scores())

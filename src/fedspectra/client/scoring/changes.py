@@ -9,9 +9,9 @@ import numpy as np
 
 from fedspectra.arrays import UInt32Array
 from fedspectra.graph.differences import find_changed_nodes, list_other_parts
+from fedspectra.graph.index.node_set import NodeSet
 from fedspectra.graph.version import Graph
 from fedspectra.learning.inputs.sampling import sort_distinct
-from fedspectra.learning.node_set import NodeSet
 from fedspectra.protocol.base import Message
 from fedspectra.system.files import write_atomically
 

@@ -1,7 +1,7 @@
 import numpy as np
 import pytest
 
-from fedspectra.learning.node_set import NodeSet
+from fedspectra.graph.index.node_set import NodeSet
 
 
 @pytest.mark.parametrize("node_count", [1, 31, 32, 33, 5000])
