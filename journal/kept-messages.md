@@ -13,8 +13,13 @@
 
 In one process at 1M accounts, a part's 87,000 to 120,000 accounts took 1.2-1.6 CPU-seconds with the table and 3.8-4.3 without, and a
 pass 10.4. docs/bank-performance.md has the whole client. In one of its two runs, the last part's scores differed from a later
-`predict` by up to 23%, and in the other by 0.05%. The first run's only repair seems to have finished after that part, which would
-explain it; six parts with expiries and overlays in one process showed no such difference. That cause is not confirmed.
+`predict` by up to 23%, and in the other by 0.05%. A later run repeated that with 21.7%, and its state was kept. The repair
+was published 0.2 s before the part's scores, which had been computed without it. Scoring the snapshot with and without the overlay
+gives the same 21.7%, and the live scores 3.6 s later were within 0.1% of `predict`. So the benchmark had compared two graphs.
+
+A seeded property (`tests/client/scoring/test_random_histories.py`) and a review found two real faults nearby. Degrees miss a refit
+that hides other rows of an account, so that account waited for the next pass. And a new label conflict of an unlabelled account never
+reached the table of partners. Changed nodes now come from the visible rows that differ, and from the undecided accounts.
 
 Not built: node-major storage and fused kernels.
 

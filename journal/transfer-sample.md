@@ -28,4 +28,14 @@ the noise; 8 keeps more history than 16: after 32 new transfers, 14 of 32 earlie
 On the reported seeds 10 to 14 (`late_labels --measure fraud_only`): 0.3 has 0.593, 0.432, 0.569, 0.676, 0.570 (mean 0.568).
 Its models under the new sample have 0.569, and retrained ones 0.588, 0.429, 0.570, 0.678, 0.555 (0.564).
 
+## Files that are not in time order
+
+The last 8 rows are then not the newest, so the 8 latest timestamps replace positions of the reservoir. The last 8 stay, because a
+late row is news too. For ordered files the sample is unchanged.
+
+- Sorting the index by time was rejected: expiry and hidden rows search it by row.
+- Storing each node's newest rows was rejected: an overlay can hide all of them, and the sample would then depend on the compactions.
+- Chosen: a backward scan that ends at a running maximum of the timestamps, stored per 256 rows. A shuffled table makes it read all of a
+  node's rows, so scans of 512 rows or more are cached per graph version.
+
 Not built: keeping the largest amounts. A thousand small transfers still dilute a short history, as they did in 0.3.
