@@ -62,3 +62,25 @@ and none had a conflict.
 The cost: many histories that 0.3 guessed right, such as a compaction of alerts beside their reviews, are now conflicts
 until the bank adds one line. 100 label corrections take 0.10 s instead of 0.03 s, and a replaced export of 4M accounts
 8.4 s instead of 13.6 s.
+
+## Names that contradict their arrival
+A review found three silent wrong orders. Each came from trusting one of two uncertain witnesses: the name (a counter that
+restarts), the arrival (an hour after a date), or the absence of an arrival (an export that reuses a name with the same
+rows). Now a name has a certain order only if it is a date, a Unix time or declared. Every other order that it can have is
+compared with the arrivals, for values and for omitted ids, and a disagreement is a conflict.
+
+A restart and a late file cannot be told apart: `01` after `31` is either. Options:
+
+| Option | Result |
+|---|---|
+| Every late number is a conflict (reasoned) | Numbered deltas in any order would need configuration |
+| A conflict while numbers between the two are missing (reasoned) | It ends silently when the new cycle has filled the gap |
+| **The arrivals are a rotation of the numbers, the numbers are close around a cycle's end, or a file was overwritten** | Chosen. The later name applies meanwhile, so a false alarm changes no value. A cycle under 7 whose old files are deleted first stays unnoticed |
+
+Two first versions failed. Renewing a rewritten export's rows made two exports that an erasure had rewritten one delivery,
+which hid their omitted ids; the order of their first arrivals is now checked too. And a half-written file that was
+completed looked like a reused name; a row that returns to its part within an hour no longer does.
+
+The extended generator also showed that `n=29/` as a directory of account updates adds a feature, so that no export
+repeats another and an omitted account stays without a conflict. That is the documented rule, and such a bank needs `mode`.
+Undated exports that are first read in one ingest count as one delivery, so ids that one of them omits go unnoticed too.

@@ -85,7 +85,9 @@ def test_compaction_keeps_corrections_beside_an_unread_review(bank, interval, is
 
 @pytest.mark.parametrize("table", ["labels", "accounts"])
 @pytest.mark.parametrize(("old_count", "new_count"), [(2, 1), (3, 2), (4, 2)])
-def test_export_with_fewer_shards_replaces_one_that_took_minutes(bank, table, old_count, new_count):
+def test_export_with_fewer_shards_after_a_correction_applies_or_conflicts(
+    bank, table, old_count, new_count
+):
     job = Job(bank, table, 0)
     job.clock = itertools.count(int(time.time()) - 1800, 90)
     paths = write_shards(job, "first", create_values(20), old_count)
@@ -113,7 +115,7 @@ def test_export_overrides_an_earlier_correction_beside_a_new_review_or_conflicts
 
 
 @pytest.mark.parametrize("agreeing_count", [0, 10])
-def test_reissued_overrides_with_one_more_row_win_over_the_export(bank, agreeing_count):
+def test_reissued_override_with_one_more_row_applies_or_conflicts(bank, agreeing_count):
     job = Job(bank, "labels", 0)
     overrides, paths = dict.fromkeys([*range(100, 100 + agreeing_count), *range(5)], 0), {}
     for day in range(3):
@@ -146,7 +148,7 @@ def test_review_survives_if_it_is_rewritten_with_its_export(
     job.check_values_despite_conflicts()
 
 
-def test_review_stays_before_the_later_export_if_both_are_rewritten(bank):
+def test_export_that_is_rewritten_with_an_earlier_review_applies_or_conflicts(bank):
     job, values = Job(bank, "labels", 0), create_values(20)
     job.deliver_rows("first", values)
     paths = [job.deliver_rows("review", dict.fromkeys(range(4), 0))]
@@ -192,7 +194,7 @@ def add_account_to_export(job, shard_count):
     job.expected |= values
 
 
-def test_sharded_export_that_only_adds_an_id_overrides_an_earlier_correction(bank):
+def test_sharded_export_that_adds_an_id_after_a_correction_applies_or_conflicts(bank):
     add_account_to_export(job := Job(bank, "labels", 0), 4)
     job.check_decided_values()
 
@@ -231,7 +233,7 @@ def test_reviews_survive_a_repartition_of_their_alerts_with_an_unread_row(bank):
 
 
 @pytest.mark.parametrize("override_count", [5, 10])
-def test_unchanged_or_doubled_overrides_win_over_the_export(bank, override_count):
+def test_unchanged_or_doubled_override_applies_or_conflicts(bank, override_count):
     job = Job(bank, "labels", 0)
     paths = [job.deliver_rows("export-0", create_values(20))]
     paths.append(job.deliver_rows("overrides-0", dict.fromkeys(range(5), 0)))
@@ -244,12 +246,12 @@ def test_unchanged_or_doubled_overrides_win_over_the_export(bank, override_count
     job.check_values_despite_conflicts()
 
 
-def test_corrections_apply_if_each_arrives_in_one_ingest_with_an_export(bank):
+def test_correction_in_the_ingest_of_an_export_applies_or_conflicts(bank):
     job = ScheduledJob(bank, 4081)
     check_steps(job, itertools.islice(deliver_exports(job), 0, 5, 2))
 
 
-def test_nightly_overrides_win_over_shards_that_are_much_larger(bank):
+def test_nightly_override_of_much_larger_shards_applies_or_conflicts(bank):
     job, paths = Job(bank, "accounts", 0), []
     for night in range(4):
         values = {key: int(key % 100 < 10 + night) for key in range(20_000)}

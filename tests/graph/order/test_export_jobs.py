@@ -114,12 +114,7 @@ def test_corrections_survive_the_maintenance_of_incremental_parts_or_conflicts(b
         job.check_decided_values()
 
 
-@pytest.mark.xfail(
-    reason="the unread older export arrives under its rotated name, and the newer one is unchanged",
-    raises=AssertionError,
-    strict=True,
-)
-def test_unchanged_export_wins_if_it_follows_a_rotated_one_in_the_same_poll(bank):
+def test_unchanged_export_conflicts_if_it_follows_a_rotated_one_in_the_same_poll(bank):
     job, exports = Job(bank, "labels", 0), []
     for day, fraud_count in enumerate([0, 0, 4, 0]):
         for path in exports.pop(0) if len(exports) == 2 else ():

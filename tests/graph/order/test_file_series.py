@@ -40,7 +40,7 @@ def test_small_review_stays_before_its_correction_if_both_are_renamed(bank):
     job.check_values_despite_conflicts()
 
 
-def test_changed_value_does_not_take_the_position_of_an_equal_compacted_row(bank):
+def test_changed_value_that_equals_a_compacted_row_applies_or_conflicts(bank):
     job = Job(bank, "labels", 0)
     job.deliver_rows("export", EXPORT)
     paths = [job.deliver_rows("a", {1: 0, 2: 0, 3: 0}), job.deliver_rows("b", {4: 0, 5: 0, 6: 0})]
@@ -53,7 +53,7 @@ def test_changed_value_does_not_take_the_position_of_an_equal_compacted_row(bank
     job.check_decided_values()
 
 
-def test_changed_value_wins_if_its_earlier_value_is_in_a_compacted_review(bank):
+def test_changed_value_of_a_compacted_review_applies_or_conflicts(bank):
     job = Job(bank, "labels", 0)
     job.deliver_rows("export", EXPORT)
     paths = [job.deliver_rows("a", {1: 0, 2: 0, 3: 0}), job.deliver_rows("b", {3: 1, 4: 0})]
@@ -69,7 +69,7 @@ def test_changed_value_wins_if_its_earlier_value_is_in_a_compacted_review(bank):
 
 @pytest.mark.parametrize("pattern", ["{}-2027-01-0{}", "{}/2027-01-0{}"])
 @pytest.mark.parametrize("counts", [(5, 5, 5), (3, 8, 16), (6, 5, 4)])
-def test_overrides_with_the_date_of_a_new_export_win_in_a_later_ingest(bank, pattern, counts):
+def test_override_with_the_date_of_a_new_export_applies_or_conflicts(bank, pattern, counts):
     job, exports, overrides = Job(bank, "labels", 0), [], []
     for day, count in enumerate(counts):
         exports.append(job.deliver_rows(pattern.format("export", day), create_values(40 + day)))
@@ -94,7 +94,7 @@ def test_superseded_review_stays_earlier_under_a_name_without_the_date_of_the_ex
 
 
 @pytest.mark.parametrize("has_correction", [False, True])
-def test_overrides_that_grow_three_times_within_an_hour_win(bank, has_correction):
+def test_override_that_grows_three_times_applies_or_conflicts(bank, has_correction):
     job, paths = Job(bank, "labels", 0), []
     for index in range(4):
         job.deliver_rows("export", create_values(40 + index))
@@ -115,7 +115,7 @@ def test_appended_alert_is_a_conflict_if_it_can_have_moved(bank, source, target)
         job.deliver_rows(f"alerts_l{target}", dict.fromkeys(range(boundary), 1))
         if boundary == 50:
             job.deliver_rows("review", {50: 0})
-            job.check_decided_values()
+            job.check_values_despite_conflicts()
     assert job.check_decided_values() == {50}
 
 
@@ -149,7 +149,7 @@ def test_review_survives_a_shift_between_shards_that_two_ingests_read(bank, tabl
     job.check_values_despite_conflicts()
 
 
-def test_growing_overrides_win_while_two_nights_are_kept(bank):
+def test_growing_override_with_two_kept_exports_applies_or_conflicts(bank):
     job, paths = Job(bank, "labels", 0), []
     for day, count in enumerate((5, 8, 12)):
         for name, values in (("export", EXPORT), ("overrides", dict.fromkeys(range(count), 0))):
@@ -175,7 +175,7 @@ def test_kept_review_survives_an_erasure_that_empties_the_last_renamed_shard(ban
         assert job.ingest_values()[5] == 0
 
 
-def test_export_that_merges_a_delta_of_its_series_and_drops_ids_is_new(bank):
+def test_export_that_merges_a_delta_of_its_series_applies_or_conflicts(bank):
     job, overrides = Job(bank, "labels", 0), dict.fromkeys(range(10, 20), 0)
     bank.add_accounts(2000 - bank.account_count)
     export = {key: int(key < 40) for key in range(1990)}
@@ -204,7 +204,7 @@ def test_export_that_merges_a_delta_of_its_series_and_drops_ids_is_new(bank):
 @pytest.mark.parametrize(
     ("review_date", "copy_date"), [((2027, 1, 20), (2027, 2, 17)), ((2026, 11, 20), (2027, 3, 1))]
 )
-def test_superseded_review_stays_earlier_with_part_of_the_export_date(
+def test_export_after_a_review_with_part_of_its_date_applies_or_conflicts(
     bank, pattern, review_date, copy_date
 ):
     job = Job(bank, "labels", 0)
@@ -252,7 +252,7 @@ def test_changed_value_wins_over_a_compaction_of_all_reviews_beside_a_new_review
 
 
 @pytest.mark.parametrize("key", [10, 19])
-def test_confirmed_alert_survives_the_deletion_of_its_obsolete_row(bank, key):
+def test_confirmed_alert_without_its_obsolete_row_applies_or_conflicts(bank, key):
     job = Job(bank, "labels", 0)
     first, second = dict.fromkeys(range(20), 1), dict.fromkeys(range(50, 60), 0)
     job.deliver_rows("cases-2027-01-08", first)
@@ -266,7 +266,7 @@ def test_confirmed_alert_survives_the_deletion_of_its_obsolete_row(bank, key):
     job.check_decided_values()
 
 
-def test_new_review_applies_beside_an_erasure_that_renames_every_file(bank):
+def test_review_beside_an_erasure_that_renames_every_file_applies_or_conflicts(bank):
     job = Job(bank, "labels", 0)
     paths = [job.deliver_rows("export-1-0", dict.fromkeys(range(100), 1))]
     paths.append(job.deliver_rows("review-4", {87: 0}))
@@ -283,7 +283,7 @@ def test_new_review_applies_beside_an_erasure_that_renames_every_file(bank):
     job.check_decided_values()
 
 
-def test_edited_and_renamed_review_stays_before_later_rows_of_a_log(bank):
+def test_log_row_after_an_edited_and_renamed_review_applies_or_conflicts(bank):
     job, rows = Job(bank, "labels", 0), [(key, int(key < 40)) for key in range(120)]
     log_path = job.deliver_rows("decisions", dict(rows))
     review_path = job.deliver_rows("review-v1", review := dict.fromkeys(range(10), 0))

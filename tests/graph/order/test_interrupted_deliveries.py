@@ -27,7 +27,7 @@ def write_corrected_labels(bank):
 
 
 @pytest.mark.parametrize("seed", range(6))
-def test_corrections_survive_polls_of_a_partially_written_part(bank, seed):
+def test_correction_of_a_partially_written_part_applies_or_conflicts(bank, seed):
     files, generator = write_corrected_labels(bank), np.random.default_rng(seed)
     rows = [FRAUD_ROWS[index] for index in generator.permutation(10)[1:]]
     for row_count in sorted(generator.choice(8, 3, replace=False)):

@@ -41,7 +41,7 @@ def test_only_new_values_change_an_account(bank, table, seed):
 
 
 @pytest.mark.parametrize(
-    ("name", "added_rows", "conflict_ids"), [("1.csv", [(40, 0)], {40}), ("backup.csv", [], {2})]
+    ("name", "added_rows", "conflict_ids"), [("1.csv", [(40, 0)], {2, 40}), ("backup.csv", [], {2})]
 )
 def test_newest_export_wins_over_an_edit_or_copy_of_an_older_one(
     bank, name, added_rows, conflict_ids

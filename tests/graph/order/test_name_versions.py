@@ -87,8 +87,8 @@ def test_names_of_one_series_are_ordered(names):
     ],
 )
 def test_shards_rotations_and_ambiguous_names_are_not_ordered(names):
-    results = {*infer_versions(names, None).values()}
-    assert len({result.series for result in results}) == len(results)
+    results = {result[:2] for result in infer_versions(names, None).values()}
+    assert len({series for series, _ in results}) == len(results)
 
 
 @pytest.mark.parametrize(
@@ -108,21 +108,55 @@ def test_dates_without_a_year_give_no_wrong_label_across_new_year(bank):
     assert files.ingest_labels()[6] == 1
 
 
-@pytest.mark.xfail(
-    reason="a number that restarts counts as an earlier version", raises=AssertionError, strict=True
+@pytest.mark.parametrize(
+    "names",
+    [
+        ["labels_31", "labels_01"],
+        ["labels_27", "labels_28", "labels_05"],
+        ["day=6/a", "day=0/a"],
+        ["delta-470", "delta-1"],
+        ["labels_1", "labels_2", "labels_3", "labels_1"],
+        ["labels_2027-01-04", "labels_2027-01-05", "labels_2027-01-04"],
+        ["labels_2027-01-05_17", "labels_2027-01-05_09"],
+        ["labels_20270104_1", "labels_20270105_10", "labels_20270105_9"],
+        ["labels_20270105_0002", "labels_20270105_0001"],
+        ["labels_20270105_2", "labels_20270105"],
+        ["run8_2027-01-05", "run7_2027-01-05"],
+        ["01-02-2027", "02-01-2027"],
+        ["02-01-2027", "01-02-2027"],
+        ["export-12-0", "export-11-3"],
+        ["f_0101", "f_1231"],
+    ],
 )
-def test_correction_applies_after_the_number_of_a_series_restarts(bank):
+def test_uncertain_name_that_contradicts_its_arrival_is_a_conflict(bank, names):
     files = LabelFiles(bank)
-    files.deliver_part("labels_31.csv", [(2, 1)])
-    files.write_part("labels_01.csv", [(2, 0)])
-    files.check_decided_labels({2: 0})
+    for name in names[:-2]:
+        files.deliver_part(f"{name}.csv", [(4, 1)])
+    files.deliver_part(f"{names[-2]}.csv", [(2, 1)])
+    assert files.deliver_part(f"{names[-1]}.csv", [(2, 0), (6, 1)])[2] == 1
+    files.write_part("other.csv", [(8, 1)])
+    assert files.check_decided_labels({6: 1, 8: 1}) == {2}
 
 
-@pytest.mark.xfail(
-    reason="a short number after a date counts as a shard's", raises=AssertionError, strict=True
-)
-def test_late_file_of_an_earlier_hour_does_not_override_a_later_one(bank):
+def test_restart_before_the_first_ingest_is_a_conflict(bank):
     files = LabelFiles(bank)
-    files.deliver_part("labels_2027-01-05_17.csv", [(2, 0)])
-    files.write_part("labels_2027-01-05_09.csv", [(2, 1)])
-    files.check_decided_labels({2: 0})
+    for day, label in ((30, 1), (31, 1), (1, 0), (2, 0)):
+        files.write_part(f"labels_{day:02}.csv", [(2, label)])
+    assert files.check_decided_labels({}) == {2}
+
+
+@pytest.mark.parametrize(
+    "numbers", [[2, 1], [10, 2], [5, 3, 4, 2, 1], [*range(12, 0, -1)], [1, *range(3, 13), 2]]
+)
+def test_late_number_is_no_conflict(bank, numbers):
+    files = LabelFiles(bank)
+    for number in numbers:
+        files.deliver_part(f"labels_{number:02}.csv", [(2, int(number == max(numbers)))])
+    assert not files.check_decided_labels({2: 1})
+
+
+def test_hours_that_arrive_in_order_can_restore_a_value(bank):
+    files = LabelFiles(bank)
+    for hour, label in ((9, 1), (13, 0), (17, 1)):
+        files.write_part(f"labels_2027-01-05_{hour:02}.csv", [(2, label)])
+        assert not files.check_decided_labels({2: label})

@@ -54,7 +54,7 @@ def test_last_row_of_an_id_applies_after_any_edit_of_a_single_file(files, seed):
         assert {key: labels[key] for key, _ in rows} == dict(rows)
 
 
-def test_removing_a_wrong_row_restores_the_correction_of_another_file(files):
+def test_correction_after_the_removal_of_a_wrong_row_applies_or_conflicts(files):
     log = [*OTHER_ROWS, (2, 1), (2, 2)]
     steps = [("log.csv", log), ("review.csv", [(2, 0)]), ("log.csv", [*log, (2, 1)])]
     run_steps(files, steps, is_polled=True)
@@ -99,7 +99,9 @@ def test_newest_export_wins_although_it_equals_the_deleted_one(
 
 @pytest.mark.parametrize("layout", ["numbered", "generated", "partitioned"])
 @pytest.mark.parametrize("row_counts", [(20, 1), (1, 20)])
-def test_repeated_decision_wins_soon_after_its_first_part_has_expired(files, layout, row_counts):
+def test_repeated_decision_after_its_first_part_expires_applies_or_conflicts(
+    files, layout, row_counts
+):
     names = [
         create_name(files, "all" if layout == "generated" else f"day={day}", day)
         for day in range(3)

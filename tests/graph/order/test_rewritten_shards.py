@@ -35,7 +35,7 @@ def test_overrides_survive_a_shift_of_the_shard_boundaries(bank, table, row_coun
 
 
 @pytest.mark.parametrize("table", ["labels", "accounts"])
-def test_rewritten_review_stays_before_a_later_one_if_a_new_review_arrives(bank, table):
+def test_review_beside_a_rewritten_and_a_new_one_applies_or_conflicts(bank, table):
     job = Job(bank, table, 0)
     values, review = {key: int(key < 40) for key in range(120)}, dict.fromkeys(range(12), 0)
     paths = [job.deliver_rows("export/part-a", values), job.deliver_rows("reviews/part-b", review)]
@@ -110,7 +110,7 @@ def test_review_survives_an_erasure_that_empties_the_last_renamed_shard(bank):
 
 
 @pytest.mark.parametrize("changed_key", [500, 1500, 4000])
-def test_export_that_merges_a_small_delta_file_overrides_an_earlier_correction(bank, changed_key):
+def test_export_that_merges_a_small_delta_file_applies_or_conflicts(bank, changed_key):
     job, review = Job(bank, "labels", 0), dict.fromkeys(range(10, 4000, 100), 0)
     bank.add_accounts(4001 - bank.account_count)
     values = {key: int(key % 10 != 3) for key in range(4000)}
@@ -141,12 +141,12 @@ def replace_override_shards(job, shards):
 
 @pytest.mark.parametrize("table", ["labels", "accounts"])
 @pytest.mark.parametrize("shards", [[(0, 1, 2, 5), (3, 4, 50)], [(0, 1, 2), (3, 4, 50), (5, 6)]])
-def test_override_shards_with_an_added_row_win_over_an_overwritten_export(bank, table, shards):
+def test_grown_override_shard_of_an_overwritten_export_applies_or_conflicts(bank, table, shards):
     replace_override_shards(job := Job(bank, table, 0), shards)
     job.check_decided_values()
 
 
-def test_override_shards_with_an_added_row_win_over_an_earlier_correction(bank):
+def test_grown_override_shard_after_a_correction_applies_or_conflicts(bank):
     job, paths = Job(bank, "labels", 0), []
     for day, shards in enumerate([[(0, 1, 2), (3, 4)], [(0, 1, 2, 5), (3, 4)]]):
         job.deliver_rows("export", {key: int(key < 40 or key == 100 + day) for key in range(120)})
@@ -160,7 +160,7 @@ def test_override_shards_with_an_added_row_win_over_an_earlier_correction(bank):
         job.check_decided_values()
 
 
-def test_unchanged_override_shards_win_over_an_overwritten_export(bank):
+def test_unchanged_override_shard_of_an_overwritten_export_applies_or_conflicts(bank):
     replace_override_shards(job := Job(bank, "labels", 0), [(0, 1, 2), (3, 4, 50)])
     job.check_decided_values()
 
@@ -190,7 +190,7 @@ def test_review_survives_a_shift_between_fraud_lists_with_unrelated_names(bank):
     job.check_values_despite_conflicts()
 
 
-def test_cleared_alert_is_fraud_after_it_moves_to_the_confirmed_file(bank):
+def test_cleared_alert_that_moves_to_the_confirmed_file_applies_or_conflicts(bank):
     job, alerts = Job(bank, "labels", 0), dict.fromkeys(range(20), 1)
     confirmed = dict.fromkeys(range(50, 60), 1)
     job.deliver_rows("open", alerts)
@@ -203,7 +203,7 @@ def test_cleared_alert_is_fraud_after_it_moves_to_the_confirmed_file(bank):
     job.check_decided_values()
 
 
-def test_export_that_merges_a_sampled_delta_file_overrides_an_earlier_correction(bank):
+def test_export_that_merges_a_large_delta_file_applies_or_conflicts(bank):
     job, review = Job(bank, "labels", 0), dict.fromkeys(range(10, 30), 0)
     values = {key: int(key < 40) for key in range(119)}
     paths = [job.deliver_rows("export-1", values), job.deliver_rows("review-1", review)]
@@ -216,7 +216,7 @@ def test_export_that_merges_a_sampled_delta_file_overrides_an_earlier_correction
     job.check_decided_values()
 
 
-def test_rewritten_review_stays_before_a_later_one_if_the_export_includes_a_new_review(bank):
+def test_review_beside_a_rewritten_one_and_a_changed_export_applies_or_conflicts(bank):
     job = Job(bank, "labels", 0)
     values, review = {key: int(key < 40) for key in range(120)}, dict.fromkeys(range(12), 0)
     job.deliver_rows("export", values)
@@ -264,7 +264,7 @@ def test_renamed_review_stays_before_a_later_one_whose_value_the_export_takes(ba
 
 
 @pytest.mark.parametrize("prefix", ["reviews/", "reviews-"])
-def test_compaction_of_reviews_beside_a_changed_export_keeps_a_later_correction(bank, prefix):
+def test_correction_beside_compacted_reviews_and_an_export_applies_or_conflicts(bank, prefix):
     job, values = Job(bank, "labels", 0), {key: int(key < 40) for key in range(120)}
     job.deliver_rows("export", values)
     paths = [
@@ -299,7 +299,7 @@ def move_cleared_alert(job, source, target):
         ("alerts_l1", "alerts_l2"),
     ],
 )
-def test_cleared_alert_is_fraud_after_it_moves_to_a_file_with_the_same_prefix(bank, names):
+def test_alert_that_moves_to_a_file_with_the_same_prefix_applies_or_conflicts(bank, names):
     move_cleared_alert(job := Job(bank, "labels", 0), *names)
     job.check_decided_values()
 
@@ -322,7 +322,7 @@ def test_review_survives_a_shift_between_fraud_lists_with_shard_names(bank, name
     job.check_values_despite_conflicts()
 
 
-def test_export_that_merges_the_delta_of_a_slow_export_and_drops_an_id_is_new(bank):
+def test_export_that_merges_the_delta_of_a_slow_export_applies_or_conflicts(bank):
     job, review = Job(bank, "labels", 0), dict.fromkeys(range(10, 4000, 100), 0)
     job.clock = itertools.count(int(time.time()) - 3000, 40)
     bank.add_accounts(4001 - bank.account_count)

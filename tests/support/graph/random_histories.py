@@ -41,10 +41,22 @@ DATED_NAMES = (
     "batch-{number:06}/{run_id}-{shard}",
 )
 UNDATED_NAMES = ("part-{shard:05}-{run_id}-c000", "{run_id}/part-{shard}", "{word}-part{shard}")
+AMBIGUOUS_NAMES = (
+    "labels_{hour:%Y-%m-%d_%H}-part{shard}",
+    "{hour:%Y%m%d}/batch-{number}/part-{shard}",
+    "run{number}_{hour:%Y%m%d}_part{shard}",
+    "labels_{hour:%Y%m%d}_{number:03}_{shard}",
+    "export-{number}-{shard}",
+)
+"""They have the order of the deliveries, in numbers that could also be those of shards."""
+CONFLICT_KINDS = (
+    *("undated deltas", "kept exports", "exports and reviews"),
+    *("ambiguous deltas", "restarted deltas", "restarted exports", "reused names"),
+)
 KINDS = (
     *("one file", "replaced export", "dated deltas", "labelled_at", "first corrections"),
     *("declared column", "declared pattern", "declared snapshots", "declared priority"),
-    *("undated deltas", "kept exports", "exports and reviews"),
+    *CONFLICT_KINDS,
 )
 
 
@@ -66,6 +78,7 @@ class History:
         self.source = replace(self.bank.source, settle_seconds=0, is_final=True, **options)
         self.files, self.superseded_names, self.time_column = {}, set(), None
         self.clock, self.counts = itertools.count(1), Counter()
+        self.numbers = range(6, 6 + STEP_COUNT)
         self.dated_name = self.random.choice(DATED_NAMES)
         self.undated_name = self.random.choice(UNDATED_NAMES)
 
@@ -76,9 +89,9 @@ class History:
                 shutil.rmtree(self.bank.store.directory)
             store = GraphStore(self.bank.store.directory, self.bank.directory / "order")
             conflict_ids = self.check_store(store)
-            assert not conflict_ids or self.kind in KINDS[-3:], store.read_problems()
+            assert not conflict_ids or self.kind in CONFLICT_KINDS, store.read_problems()
             self.counts.update(ingests=1, ids=len(self.get_expected()), conflicts=len(conflict_ids))
-        if self.kind in KINDS[:-3] and self.kind != "first corrections":
+        if self.kind not in (*CONFLICT_KINDS, "first corrections"):
             assert not self.check_store(GraphStore(self.bank.directory / "fresh"))
         return self.counts
 
@@ -140,7 +153,8 @@ class History:
         """Return the randomly sharded `rows` of the delivery number `step`, by name."""
         fields = {
             "time": datetime(2026, 12, 27, 8, 30) + timedelta(days=step),
-            "number": step + 6,
+            "hour": datetime(2026, 12, 31, 9) + timedelta(hours=4 * step),
+            "number": self.numbers[step % len(self.numbers)],
             "run_id": uuid.UUID(int=self.random.getrandbits(128)),
             "word": "".join(self.random.choices("ghijklm", k=12)),
         }
@@ -264,6 +278,46 @@ class History:
     def deliver_exports_and_reviews(self):
         pattern = self.random.choice([self.dated_name, self.undated_name])
         return self.deliver_reviews(self.deliver_exports(pattern, self.random.randint(1, 2)), 0)
+
+    def deliver_ambiguous_deltas(self):
+        self.dated_name = self.random.choice(AMBIGUOUS_NAMES)
+        return self.deliver_dated_deltas()
+
+    def restart_numbers(self):
+        """Let the number in the names restart within four steps, and return their pattern."""
+        first = self.random.randrange(2)
+        cycle = [*range(first, first + self.random.choice([7, 12, 24, 28, 31, 52, 140, 999]))]
+        offset = self.random.randint(1, 4)
+        self.numbers = cycle[-offset:] + cycle[:-offset]
+        return self.random.choice(["labels_{number:02}-part{shard}", "{number}/part-{shard}"])
+
+    def deliver_restarted_deltas(self):
+        pattern, deliveries = self.restart_numbers(), []
+        kept_count = min(self.random.choice([3, STEP_COUNT]), len(self.numbers))
+        for step in range(STEP_COUNT + 2):
+            self.delete_files(deliveries.pop(0) if len(deliveries) == kept_count else ())
+            deliveries.append(self.write_delivery(pattern, step, self.create_delta()))
+            yield
+            yield from self.rewrite_files()
+
+    def deliver_restarted_exports(self):
+        return self.deliver_exports(self.restart_numbers(), self.random.randint(2, 3))
+
+    def deliver_reused_names(self):
+        """Deliver exports that often equal an earlier one, under rotated or alternating names."""
+        is_rotated, count = self.random.random() < 0.5, self.random.randint(2, 3)
+        alternating = self.random.choice([["mon", "tue", "wed"], ["slot0", "slot1", "slot2"]])
+        names = (["labels.0", "labels.1", "labels.2"] if is_rotated else alternating)[:count]
+        for step in range(STEP_COUNT):
+            for older, newer in itertools.pairwise(names[::-1]) if is_rotated else ():
+                if newer in self.files:
+                    self.write_file(older, self.files[newer])
+            fraud_count = self.random.choice([0, 0, 4, 8])
+            keys = range(ID_COUNT - self.random.choice([0, 0, 2]))
+            rows = self.create_rows({key: int(key < fraud_count) for key in keys})
+            self.write_file(names[0 if is_rotated else step % count], rows)
+            if not is_rotated or step < count or step % 2 or self.random.random() < 0.5:
+                yield
 
 
 def count_results(seeds):

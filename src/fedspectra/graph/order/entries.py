@@ -32,6 +32,7 @@ SCHEMA = pl.Schema(
         "introduced": pl.UInt32,
         "may_be_merged": pl.Boolean,  # It can be a copy that a merge has put out of order.
         "is_edited": pl.Boolean,  # It arrived in a part that already had the id.
+        "is_restored": pl.Boolean,  # Its part had just lost it, as during a rewrite in place.
         "is_selected": pl.Boolean,  # The snapshot has the content of this `row_hash`,
         "is_stored": pl.Boolean,  # and not merely in place of an undecided value.
         "vanished_at": pl.UInt32,  # The Unix time since which no part has the row, or 0.
@@ -39,6 +40,7 @@ SCHEMA = pl.Schema(
 )
 """Entries also have `labelled_at`, and the declared column as `version`, if a part has these."""
 _MIN_VANISHED_LIMIT = 1 << 20
+_MAX_REWRITE_SECONDS = 3600
 IS_PRESENT = pl.col("vanished_at") == 0
 
 
@@ -112,10 +114,12 @@ def collapse_rows(rows: pl.DataFrame) -> pl.DataFrame:
     )
 
 
-def add_arrivals(entries: pl.DataFrame, earlier: pl.DataFrame, arrival: int) -> pl.DataFrame:
+def add_arrivals(
+    entries: pl.DataFrame, earlier: pl.DataFrame, arrival: int, now: int
+) -> pl.DataFrame:
     """Complete the `entries` of `collapse_rows`, which the ingest number `arrival` has read.
 
-    `earlier` has at least the saved entries of their ids.
+    `earlier` has at least the saved entries of their ids. `now` is the Unix time.
     """
     replaced = earlier.filter(IS_PRESENT, is_among("part", entries["part"].unique()))
     matches = replaced.select(
@@ -124,10 +128,12 @@ def add_arrivals(entries: pl.DataFrame, earlier: pl.DataFrame, arrival: int) -> 
         "arrival",
         "may_be_merged",
         "is_edited",
+        "is_restored",
         old_count="row_count",
         was_last="is_last",
     )
     known_ids = replaced.filter("is_last").select("key", "part", had_id=True).unique()
+    lost = earlier.filter(~IS_PRESENT, pl.col("vanished_at") > now - _MAX_REWRITE_SECONDS)
     values = earlier.select(
         "row_hash",
         "introduced",
@@ -148,6 +154,7 @@ def add_arrivals(entries: pl.DataFrame, earlier: pl.DataFrame, arrival: int) -> 
     )
     return (
         entries.join(matches, ["row_hash", "part"], "left")
+        .join(lost.select("row_hash", "part", was_lost=True), ["row_hash", "part"], "left")
         .join(known_ids, ["key", "part"], "left")
         .join(values.group_by("row_hash").max(), "row_hash", "left")
         .with_columns(
@@ -155,20 +162,22 @@ def add_arrivals(entries: pl.DataFrame, earlier: pl.DataFrame, arrival: int) -> 
             arrival=pl.when(is_unchanged).then("arrival").otherwise(pl.lit(arrival, pl.UInt32)),
             may_be_merged=pl.when(is_unchanged).then("may_be_merged").otherwise(may_be_merged),
             is_edited=pl.when(is_unchanged).then("is_edited").otherwise("had_id").fill_null(False),
+            is_restored=pl.coalesce(pl.when(is_unchanged).then("is_restored"), "was_lost", False),
             vanished_at=pl.lit(0, pl.UInt32),
         )
-        .drop("old_count", "was_last", "had_id", "known_count")
+        .drop("old_count", "was_last", "had_id", "was_lost", "known_count")
     )
 
 
 def renew_overwritten_exports(
-    entries: pl.DataFrame, earlier: pl.DataFrame, arrival: int
+    entries: pl.DataFrame, earlier: pl.DataFrame, arrival: int, reused_parts: Collection[int]
 ) -> pl.DataFrame:
     """Return all of a table's `entries`, with `arrival` for those that a new export may repeat.
 
     A row that stays in its file normally keeps its arrival, so it does not contest a correction.
-    Where exports take turns under reused names, it can be the newest row. That is possible if its
-    part has gained and lost rows, and the id is also in another part that mostly repeats rows.
+    Where exports take turns under reused names, it can be the newest row. That is possible if the
+    id is also in another *export*, a part that mostly repeats rows, and its own part either has
+    gained and lost rows, or is an export among the rewritten `reused_parts`.
     """
     if entries["part"].min() == entries["part"].max():
         return entries
@@ -177,13 +186,14 @@ def renew_overwritten_exports(
     )
     present = entries.filter(is_among("part", grown["part"].unique()))
     overwritten_parts = grown.join(present, ["row_hash", "part"], "anti")["part"].unique()
-    if overwritten_parts.is_empty():
+    if overwritten_parts.is_empty() and not reused_parts:
         return entries
     rows = entries.select("key", "part", is_repeated=pl.col("row_hash").is_duplicated())
     is_export = (pl.mean("is_repeated").over("part") > 0.5) & entries["is_last"]
     rows = rows.with_columns(is_export=is_export)
     has_other_export = rows.select(pl.sum("is_export").over("key") > pl.col("is_export"))
-    is_renewed = is_among("part", overwritten_parts) & has_other_export.to_series()
+    is_reused = is_among("part", reused_parts) & rows["is_export"]
+    is_renewed = (is_among("part", overwritten_parts) | is_reused) & has_other_export.to_series()
     return entries.with_columns(arrival=pl.when(is_renewed).then(arrival).otherwise("arrival"))
 
 

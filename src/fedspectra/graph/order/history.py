@@ -37,21 +37,25 @@ from fedspectra.graph.order.resolution import resolve_entries
 
 _ABSENT_ID_SECONDS = 3600
 """How long the values of an id that no part has are remembered. It may have been erased."""
-_PART_SCHEMA = pl.Schema(
-    {
-        "priority": pl.Int64,
-        "mode": pl.String,
-        "column": pl.String,
-        "series": pl.String,
-        "rank": pl.String,
-        "is_declared": pl.Boolean,
-        "is_upper_bound": pl.Boolean,
-        "part": pl.UInt32,
-        "is_rewrite": pl.Boolean,
-        "id_count": pl.Int64,
-        "part_arrival": pl.UInt32,
-    }
-)
+_PART_SCHEMA: dict[str, pl.DataType | type[pl.DataType]] = {
+    "priority": pl.Int64,
+    "mode": pl.String,
+    "column": pl.String,
+    "series": pl.String,
+    "rank": pl.String,
+    "is_declared": pl.Boolean,
+    "is_upper_bound": pl.Boolean,
+    "is_counter": pl.Boolean,
+    "may_follow_restart": pl.Boolean,
+    "family": pl.String,
+    "readings": pl.List(pl.String),
+    "suffix": pl.String,
+    "part": pl.UInt32,
+    "first_arrival": pl.UInt32,
+    "is_rewrite": pl.Boolean,
+    "id_count": pl.Int64,
+    "part_arrival": pl.UInt32,
+}
 
 
 class Selection(NamedTuple):
@@ -111,9 +115,9 @@ class RowHistory:
         saved = self._files.manifest
         kept_parts = saved.parts if kept else ()
         counts = [part.row_count for part in added if part.size]
-        added_parts = self._number_parts([part for part in added if part.size], positions, kept)
-        rows = self._take_rows(added_parts, counts)
         arrival = max(saved.arrival, INHERITED_ARRIVAL) + 1
+        added_parts = self._number_parts([p for p in added if p.size], positions, kept, arrival)
+        rows = self._take_rows(added_parts, counts)
         earlier, entries = self._track_rows(rows, added_parts, arrival, kept, stored)
         del rows
         parts = (*kept_parts, *_summarize_parts(added_parts, entries))
@@ -175,6 +179,7 @@ class RowHistory:
         added: Sequence[IngestedPart],
         positions: Mapping[str, PartPosition],
         kept: Sequence[IngestedPart],
+        arrival: int,
     ) -> list[SavedPart]:
         """Return the `added` parts, each with its earlier number, also if its table has moved."""
         saved = self._files.manifest
@@ -186,6 +191,8 @@ class RowHistory:
             old = by_key.get(part.key)
             position = positions.get(part.key, old.position if old else PartPosition(part.key))
             old = old or by_name.pop(position.name, None)
+            first_arrival = old.position.first_arrival if old else arrival
+            position = position._replace(first_arrival=first_arrival)
             parts.append(
                 SavedPart(old.number if old else number, part.key, part.revision, position)
             )
@@ -228,13 +235,26 @@ class RowHistory:
                 earlier = rehash_entries(earlier, rows.filter(is_among("part", rehashed)))
             if (rehashed or saved.options != self._options) and len(unchanged) < len(saved.parts):
                 uncertain_parts = revisions.keys() - {old.number for old in unchanged}
-        entries = add_arrivals(entries, earlier, arrival)
+        entries = add_arrivals(entries, earlier, arrival, int(time.time()))
         if not kept:
-            entries = renew_overwritten_exports(entries, earlier, arrival)
+            entries = renew_overwritten_exports(
+                entries, earlier, arrival, self._list_reused_parts(parts)
+            )
         # The rows that these parts may have copied are unknown, so none of their values is new.
         is_uncertain = is_among("part", uncertain_parts)
         introduced = pl.col("introduced").fill_null(pl.when(is_uncertain).then(0).cast(pl.UInt32))
         return earlier, entries.with_columns(introduced)
+
+    def _list_reused_parts(self, parts: Sequence[SavedPart]) -> list[int]:
+        """Return the numbers of the rewritten `parts` whose names a later export can take."""
+        revisions = {part.number: part.revision for part in self._files.manifest.parts}
+        orders = self.rules.order_parts([part.position for part in parts])
+        return [
+            part.number
+            for part, order in zip(parts, orders, strict=True)
+            if revisions.get(part.number, part.revision) != part.revision
+            and (order.is_counter or (order.series is None and order.suffix is None))
+        ]
 
     def _affects_own_ids_only(self, orders: Sequence[PartOrder], parts: pl.DataFrame) -> bool:
         """Return whether the `parts` after the saved ones leave the order of those as it is."""
@@ -265,11 +285,11 @@ def _summarize_parts(parts: Sequence[SavedPart], entries: pl.DataFrame) -> list[
 def _tabulate_parts(parts: Sequence[SavedPart], orders: Sequence[PartOrder]) -> pl.DataFrame:
     """Return the argument `parts` of `resolve_entries`."""
     rows = [
-        (*order, part.number, part.position.is_rewrite, part.id_count, part.arrival)
-        for part, order in zip(parts, orders, strict=True)
+        (*order, p.number, p.position.first_arrival, p.position.is_rewrite, p.id_count, p.arrival)
+        for p, order in zip(parts, orders, strict=True)
     ]
     return pl.DataFrame(rows, _PART_SCHEMA, orient="row").with_columns(
-        pl.col("column", "series").rank("dense"),
+        pl.col("column", "series", "family", "suffix").rank("dense"),
         pl.when(pl.col("series").is_not_null()).then(pl.col("rank").rank("dense")),
     )
 

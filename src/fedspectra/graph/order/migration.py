@@ -79,6 +79,7 @@ def inherit_entries(
         arrival=pl.lit(INHERITED_ARRIVAL, pl.UInt32),
         introduced=((is_stored & ~is_conflict) * INHERITED_ARRIVAL).cast(pl.UInt32),
         may_be_merged=is_conflict,
+        is_restored=False,
         is_edited=False,
         is_selected=is_stored,
         is_stored=is_stored,

@@ -2,7 +2,7 @@
 
 import re
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from contextlib import suppress
 from datetime import date
 from functools import lru_cache
@@ -75,6 +75,13 @@ _WEEK_OR_QUARTER = re.compile(r"(?<!\d)20(\d\d)[-_]?[wq](\d\d?)(?!\d)")
 _UNIX_TIME = re.compile(r"[12]\d{9}(\d{3}){0,3}")
 _MAX_MEAN_STEP = 1000
 """Numbers that are further apart on average are random, not those of a counter."""
+_CYCLE_LENGTHS = (12, 24, 31, 53, 60, 99, 366, 999, 9999)
+"""The highest values of calendar fields, and of counters with a fixed width."""
+_MIN_CYCLE_SPAN = 6
+"""That of the days of a week. A file that is fewer numbers behind is late."""
+_MIN_RESTART_GAP = 10
+_VERSIONS_PER_LATE_FILE = 8
+"""A series with more late files than one in this many arrives in no order that shows a restart."""
 _LEAP_YEAR = 2000
 _MARK = "\0"
 
@@ -85,6 +92,17 @@ class NameVersion(NamedTuple):
     series: str
     """Equal for the names that differ only in version, shard number, UUID and extension."""
     version: Version
+    is_counter: bool = False
+    """Whether `version` is a number that can restart, and not a date or a Unix time."""
+    suffix: Version = ()
+    """The numbers after the date, which can be an hour, a counter or a shard number."""
+
+
+class NameReadings(NamedTuple):
+    family: str
+    """As `NameVersion.series`, but also for names whose order is ambiguous."""
+    readings: tuple[Version, ...]
+    """The name's position in each order that the names of `family` can have."""
 
 
 class _ParsedName(NamedTuple):
@@ -95,6 +113,9 @@ class _ParsedName(NamedTuple):
     """The text after the date that can be a time of day, or a revision such as "v2"."""
     digits: str = ""
     """The "number" with its leading zeros."""
+    prefix: Version = ()
+    suffix: Version = ()
+    """The other numbers before and after the date, without those that are marked as a shard's."""
 
 
 def infer_versions(names: Iterable[str], date_order: DateOrder | None) -> dict[str, NameVersion]:
@@ -104,15 +125,66 @@ def infer_versions(names: Iterable[str], date_order: DateOrder | None) -> dict[s
     versions if its dates have several orders and `date_order` does not select one, or if its
     numbers can be dates without a year that have another order.
     """
+    versions = {}
+    for series, group in _group_names(names).items():
+        ordered = _order_series([*group.values()], date_order)
+        for (name, parsed), version in zip(group.items(), ordered, strict=False):
+            is_counter = bool(parsed.digits) and not _UNIX_TIME.fullmatch(parsed.digits)
+            versions[name] = NameVersion(series, version, is_counter, parsed.suffix)
+    return versions
+
+
+def infer_readings(
+    names: Iterable[str], versions: Mapping[str, NameVersion]
+) -> dict[str, NameReadings]:
+    """Return the orders that `names` can have beyond their `versions` from `infer_versions`."""
+    results = {}
+    for family, group in _group_names(names).items():
+        kinds = set.intersection(*({*each.readings} for each in group.values())) - {"number"}
+        calendar_order = _find_calendar_order({each.digits for each in group.values()})
+        for name, parsed in group.items():
+            if name in versions:
+                starts = [versions[name].version]
+            elif calendar_order:
+                starts = [(calendar_order.index(parsed.digits),)]
+            elif parsed.readings:
+                starts = [(parsed.readings[kind],) for kind in sorted(kinds)]
+            else:
+                starts = [()]
+            readings = tuple(start + parsed.suffix + parsed.prefix for start in starts)
+            results[name] = NameReadings(family, readings)
+    return results
+
+
+def find_restart(arrivals: Mapping[int, int]) -> int | None:
+    """Return the highest number of a counter that can have followed its restart, if any.
+
+    `arrivals` has the ingest that first read each number. After a restart the low numbers arrive
+    last, or are much closer to the high ones around the end of a cycle than in numeric order.
+    """
+    numbers = sorted(arrivals)
+    lowest, highest = numbers[0], numbers[-1]
+    steps = [*pairwise(numbers)]
+    late_numbers = [low for low, high in steps if arrivals[low] > arrivals[high]]
+    min_span = _MIN_CYCLE_SPAN if lowest <= 1 else max(lowest, _MIN_RESTART_GAP)
+    max_late_count = 1 + len(numbers) // _VERSIONS_PER_LATE_FILE
+    if highest - lowest >= min_span and len(late_numbers) <= max_late_count:
+        for last in reversed(late_numbers):
+            restart = min(arrivals[number] for number in numbers if number <= last)
+            if all(arrivals[number] <= restart for number in numbers if number > last):
+                return last
+    gap, last = max(((high - low, low) for low, high in steps), default=(0, 0))
+    distances = [lowest + length - highest for length in _CYCLE_LENGTHS if length >= highest]
+    return last if distances and gap >= _MIN_RESTART_GAP and gap > 2 * distances[0] else None
+
+
+def _group_names(names: Iterable[str]) -> dict[str, dict[str, _ParsedName]]:
+    """Return those of `names` that have a date or numbers, by series."""
     groups: defaultdict[str, dict[str, _ParsedName]] = defaultdict(dict)
     for name in names:
         if parsed := _parse_name(name):
             groups[parsed.series][name] = parsed
-    return {
-        name: NameVersion(series, version)
-        for series, group in groups.items()
-        for name, version in zip(group, _order_series([*group.values()], date_order), strict=False)
-    }
+    return groups
 
 
 def _order_series(names: list[_ParsedName], date_order: DateOrder | None) -> list[Version]:
@@ -126,7 +198,8 @@ def _order_series(names: list[_ParsedName], date_order: DateOrder | None) -> lis
         return []
     numbers = readings[0]
     if kinds == {"number"}:
-        if _has_other_calendar_order({name.digits for name in names}):
+        calendar_order = _find_calendar_order({name.digits for name in names})
+        if calendar_order != sorted(calendar_order):
             return []
         is_counter = max(numbers) - min(numbers) <= _MAX_MEAN_STEP * len(names)
         is_time = all(_UNIX_TIME.fullmatch(str(number)) for number in numbers)
@@ -134,15 +207,15 @@ def _order_series(names: list[_ParsedName], date_order: DateOrder | None) -> lis
     return list(zip(numbers, _read_times(names), strict=True))
 
 
-def _has_other_calendar_order(numbers: set[str]) -> bool:
-    """Return whether `numbers` are all MMDD or DDMM dates, and not in numeric order as such.
+def _find_calendar_order(numbers: set[str]) -> list[str]:
+    """Return `numbers` in their order as MMDD or DDMM dates, or none unless all are such dates.
 
     The format and the first date are those that give the series the shortest duration.
     """
     if {*map(len, numbers)} != {4}:
-        return False
+        return []
     numeric_order = sorted(numbers)
-    candidates: list[tuple[int, bool]] = []
+    candidates: list[tuple[int, bool, list[str]]] = []
     for month, day in ((slice(2), slice(2, 4)), (slice(2, 4), slice(2))):
         with suppress(ValueError):  # A number is no date in this format.
             dates = sorted(
@@ -151,8 +224,9 @@ def _has_other_calendar_order(numbers: set[str]) -> bool:
             ordered = [number for _, number in dates]
             for index, (first_date, _) in enumerate(dates):
                 duration = (dates[index - 1][0] - first_date).days % 366
-                candidates.append((duration, ordered[index:] + ordered[:index] != numeric_order))
-    return min(candidates, default=(0, False))[1]
+                rotated = ordered[index:] + ordered[:index]
+                candidates.append((duration, rotated != numeric_order, rotated))
+    return min(candidates)[2] if candidates else []
 
 
 def _read_times(names: list[_ParsedName]) -> list[int]:
@@ -180,16 +254,25 @@ def _parse_name(name: str) -> _ParsedName | None:
             readings = {order: day for order, match, day in dates if match.span() == first.span()}
             series = text[: first.start()] + _MARK + text[first.end() :]
             series = re.sub(r"[-_. ]*\d+|[-_. ]+$", "", _SHARD_NUMBER.sub("", series))
-            return _ParsedName(series, readings, first.groupdict().get("time") or "")
+            time = first.groupdict().get("time") or ""
+            end = first.start("time") if time else first.end()
+            prefix, suffix = _list_numbers(text[: first.start()]), _list_numbers(text[end:])
+            return _ParsedName(series, readings, time, prefix=prefix, suffix=suffix)
         text = _SHARD_NUMBER.sub("", text)
     # Spark, Iceberg and PyArrow put the numbers of tasks and attempts beside the UUID of a write.
     text = re.sub(r"(?<![^/])[-_.\d]+\*|\*[^/]*", "*", text)
     text = re.sub(r"\*[^/]*", "*", text).rstrip("-_. ")
     numbers = [*re.finditer(r"(?<![a-z\d])\d+", text)] or [*re.finditer(r"\d+", text)]
-    if len(numbers) != 1:
+    if not numbers:
         return None
+    if len(numbers) > 1:
+        return _ParsedName(re.sub(r"\d+", 3 * _MARK, text), {}, prefix=_list_numbers(text))
     series = text[: numbers[0].start()] + 2 * _MARK + text[numbers[0].end() :]
     return _ParsedName(series, {"number": int(numbers[0][0])}, digits=numbers[0][0])
+
+
+def _list_numbers(text: str) -> Version:
+    return tuple(map(int, re.findall(r"\d+", _SHARD_NUMBER.sub("", text))))
 
 
 def _iter_dates(

@@ -17,13 +17,32 @@ def number_deliveries(parts: pl.DataFrame) -> pl.DataFrame:
     """Return the `part`, `chain`, `delivery` and delivery `size` of the `parts` that can omit ids.
 
     The deliveries of a chain are numbered in their order. `parts` is as for `resolve_entries`.
+    A part is in one chain for each order that it can have: by version, by arrival if its series
+    can have reused a name, and by the number after its date.
     """
     is_declared = (pl.col("mode") == "changes") | (
         (pl.col("mode") == "snapshot") & pl.col("column").is_not_null()
     )
-    parts = parts.filter(~is_declared.fill_null(False), is_upper_bound=False).with_columns(
-        chain=pl.struct("priority", "mode", "series").rank("dense"),
-        position=pl.coalesce("rank", "part_arrival"),
+    parts = parts.filter(~is_declared.fill_null(False), is_upper_bound=False)
+    arrival, first_arrival = pl.col("part_arrival"), pl.col("first_arrival")
+    is_undated = pl.col("is_counter") | pl.col("series").is_null()
+    is_reused = pl.col("may_follow_restart") | (is_undated & (arrival > first_arrival))
+    reused = parts.filter(is_reused.any().over("series"))
+    # A rotation rewrites all files in one ingest, and gives the newest rows to the oldest name.
+    rotation = pl.struct(arrival, -first_arrival.cast(pl.Int64)).rank("dense")
+    orders = [
+        (parts, ["series"], pl.coalesce("rank", "part_arrival")),
+        (reused.drop_nulls("series"), ["series"], arrival),
+        (reused, ["series"], first_arrival),
+        (reused, ["series"], rotation),
+        (parts.drop_nulls("suffix"), ["family", "rank"], pl.col("suffix")),
+    ]
+    parts = pl.concat(
+        members.with_columns(
+            chain=pl.struct("priority", "mode", *group).rank("dense") * len(orders) + index,
+            position=position,
+        )
+        for index, (members, group, position) in enumerate(orders)
     )
     parts = parts.with_columns(delivery=pl.struct("chain", "position").rank("dense"))
     parts = parts.filter(pl.col("delivery").n_unique().over("chain") > 1)
@@ -60,7 +79,8 @@ def find_omissions(entries: pl.DataFrame, deliveries: pl.DataFrame) -> pl.DataFr
     # A copy of some of a delivery's parts omits nothing from the others.
     last_rows = last_rows.with_columns(is_repeated=equals_next("row_hash", "chain"))
     omitted = last_rows.filter(
-        ~equals_next("key", "chain"), pl.mean("is_repeated").over("part") > _MIN_REPEATED_SHARE
+        ~equals_next("key", "chain"),
+        pl.mean("is_repeated").over("part", "chain") > _MIN_REPEATED_SHARE,
     )
     omitted = omitted.join(rivals, "delivery")
     omitted = rows.join(omitted.select("key", "chain", "rival"), ["key", "chain"])

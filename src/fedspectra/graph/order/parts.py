@@ -9,7 +9,12 @@ from typing import NamedTuple, Self
 
 import msgspec
 
-from fedspectra.graph.order.name_versions import infer_versions
+from fedspectra.graph.order.name_versions import (
+    Version,
+    find_restart,
+    infer_readings,
+    infer_versions,
+)
 from fedspectra.tables import BankSource, Part
 from fedspectra.tables.order_options import Mode, SourceOrder, VersionRule
 from fedspectra.tables.source import DateOrder
@@ -26,6 +31,8 @@ class PartPosition(NamedTuple):
     sequence: int | None = None
     is_rewrite: bool = False
     """Both are those of `Part`."""
+    first_arrival: int = 0
+    """The number of the ingest that first read a file with this name."""
 
 
 class PartOrder(NamedTuple):
@@ -43,6 +50,15 @@ class PartOrder(NamedTuple):
     """Whether a declared version replaces `labelled_at`."""
     is_upper_bound: bool
     """Whether its rows can be older than `version`, as in a file that a table log has rewritten."""
+    is_counter: bool = False
+    """Whether `version` is a number in its name that can restart."""
+    may_follow_restart: bool = False
+    """Whether it can be newer than the higher versions of its series without this flag."""
+    family: str | None = None
+    readings: tuple[str, ...] = ()
+    """Both are those of `NameReadings`, as sort keys."""
+    suffix: str | None = None
+    """That of `NameVersion`, as a sort key."""
 
 
 class OrderRules(msgspec.Struct, frozen=True):
@@ -71,15 +87,38 @@ class OrderRules(msgspec.Struct, frozen=True):
     def order_parts(self, positions: Sequence[PartPosition]) -> list[PartOrder]:
         """Return the order of each of a table's parts, which are at `positions`."""
         inferred = infer_versions((each.name for each in positions), self.date_order)
-        versions: dict[str, set[tuple[int, ...]]] = {}
-        for series, version in inferred.values():
-            versions.setdefault(series, set()).add(version)
+        readings = infer_readings((each.name for each in positions), inferred)
+        arrivals: dict[str, dict[Version, int]] = {}
+        for position in sorted(positions, key=lambda each: each.first_arrival):
+            if name := inferred.get(position.name):
+                versions = arrivals.setdefault(name.series, {})
+                versions.setdefault(name.version, position.first_arrival)
         defaults = {
-            name: (f"name:{series}", compute_sort_key(str(version)))
-            for name, (series, version) in inferred.items()
-            if len(versions[series]) > 1
+            path: (f"name:{name.series}", _encode_version(name.version))
+            for path, name in inferred.items()
+            if len(arrivals[name.series]) > 1
         }
-        return [self._order_part(position, defaults) for position in positions]
+        restarts = {
+            series: find_restart({each[0]: arrival for each, arrival in arrivals[series].items()})
+            for series in {name.series for name in inferred.values() if name.is_counter}
+        }
+        orders = []
+        for position in positions:
+            order, name = self._order_part(position, defaults), inferred.get(position.name)
+            is_ordered_by_log = position.sequence is not None and position.name not in defaults
+            if position.name in readings and not order.is_declared and not is_ordered_by_log:
+                restart = restarts.get(name.series) if name else None
+                order = order._replace(
+                    is_counter=bool(name and name.is_counter),
+                    may_follow_restart=bool(
+                        name and restart is not None and name.version[0] <= restart
+                    ),
+                    family=readings[position.name].family,
+                    readings=tuple(map(_encode_version, readings[position.name].readings)),
+                    suffix=_encode_version(name.suffix) if name else None,
+                )
+            orders.append(order)
+        return orders
 
     def remove_old_snapshots(self, parts: Sequence[Part]) -> list[Part]:
         """Return `parts` without those of mode "snapshot" whose series has a later version."""
@@ -92,9 +131,11 @@ class OrderRules(msgspec.Struct, frozen=True):
             if order.mode == "snapshot" and order.series and not order.column and part.size
         }
         exact = [order for order in snapshots.values() if not order.is_upper_bound]
-        latest = dict(sorted((order.series, order.version) for order in exact))
+        latest = dict(sorted(((e.series, e.may_follow_restart), e.version) for e in exact))
         old_parts = {
-            p for p, each in snapshots.items() if each.version < latest.get(each.series, "")
+            part
+            for part, order in snapshots.items()
+            if order.version < latest.get((order.series, order.may_follow_restart), "")
         }
         return [part for part in parts if part not in old_parts]
 
@@ -146,3 +187,8 @@ class OrderRules(msgspec.Struct, frozen=True):
             return "", SourceOrder()
         glob = max(globs, key=lambda each: (len(each), each))
         return glob, self.declarations[glob]
+
+
+def _encode_version(version: Version) -> str:
+    """Return a text that sorts as `version` does."""
+    return "".join(f"{len(digits):03}{digits}" for digits in map(str, version))

@@ -3,6 +3,7 @@
 An entry is a *candidate* unless another one of its id supersedes it by priority, version or row
 number. If the candidates disagree, a value wins that was new to the id when it arrived, provided
 that no other candidate has arrived since: a copy cannot introduce a value. All else is a conflict.
+So is a winner whose name and arrival disagree, unless the name's order is certain.
 """
 
 from typing import NamedTuple
@@ -36,18 +37,19 @@ def resolve_entries(entries: pl.DataFrame, parts: pl.DataFrame) -> Resolution:
 
     Args:
         entries: All present entries of some ids, with their previous selection.
-        parts: For each `part`, the fields of `PartOrder` (`column` and `series` as numbers, and
-            `version` as its `rank`), `is_rewrite`, `id_count`, and the latest arrival of its rows
-            as `part_arrival`.
+        parts: For each `part`, the fields of `PartOrder` (`column`, `series`, `family` and
+            `suffix` as numbers, and `version` as its `rank`), `first_arrival`, `is_rewrite`,
+            `id_count`, and the latest arrival of its rows as `part_arrival`.
     """
     entries = entries.sort("key")
     eligible = _apply_declarations(entries, parts)
     disputed_keys = eligible.filter(equals_next("key") & ~equals_next("row_hash"))["key"]
-    disputed = eligible.filter(is_among("key", disputed_keys)).join(parts, "part")
+    disputed = eligible.filter(is_among("key", disputed_keys)).join(parts.drop("readings"), "part")
     candidates = _remove_superseded(disputed)
     candidates = candidates.with_columns(pl.col("introduced").fill_null(pl.col("arrival")))
     winners, disagreements = _compare_candidates(candidates)
     conflicts = [disagreements, _find_inherited_conflicts(disputed, winners)]
+    conflicts += _find_name_conflicts(disputed, winners, parts)
     is_winner = ~is_among("key", disputed_keys) | is_among("row_hash", winners["row_hash"])
     selected = eligible.select("key", "row_hash", "part").filter(is_winner)
     omissions = find_omissions(eligible, number_deliveries(parts))
@@ -94,6 +96,13 @@ def _remove_superseded(entries: pl.DataFrame) -> pl.DataFrame:
     is_later_edit = pl.col("is_edited") & ~pl.col("is_declared")
     is_later_edit &= pl.col("arrival") >= latest_arrival
     entries = entries.filter(pl.col("is_latest").fill_null(True) | is_later_edit)
+    # A number after a date can be a shard's, so it orders only the rows that arrived in its order.
+    group = "key", "family", "rank"
+    has_last_suffix = pl.col("suffix") == pl.max("suffix").over(group)
+    entries = entries.with_columns(has_last_suffix=has_last_suffix)
+    suffix_arrival = (pl.col("first_arrival") * pl.col("has_last_suffix")).max().over(group)
+    is_earlier = pl.max_horizontal("arrival", "first_arrival") < suffix_arrival
+    entries = entries.remove(~pl.col("has_last_suffix") & is_earlier)
     # A merge of several parts can put their rows in any order.
     may_be_merged = pl.col("may_be_merged") & pl.col("series").is_null()
     may_be_merged |= pl.col("is_rewrite") & ~pl.col("is_declared")
@@ -135,6 +144,41 @@ def _find_inherited_conflicts(entries: pl.DataFrame, winners: pl.DataFrame) -> p
     pairs = stored.join(winners.filter(~pl.col("is_declared")), "key")
     pairs = pairs.filter(pl.col("value") != pl.col("value_right"))
     return pairs.select("key", "row_hash", "part", rival="part_right")
+
+
+def _find_name_conflicts(
+    entries: pl.DataFrame, winners: pl.DataFrame, parts: pl.DataFrame
+) -> list[pl.DataFrame]:
+    """Return the `winners` that are older than a rival in `entries` by name or else by arrival."""
+    if "labelled_at" in entries.columns:
+        entries = _keep_latest(entries, "labelled_at", "key")
+    pairs = winners.join(entries.filter("is_last"), ["key", "family"]).filter(
+        pl.col("value") != pl.col("value_right"), pl.col("part") != pl.col("part_right")
+    )
+    # A later version has won, but the rival's name can have been reused after it.
+    arrival, rival_arrival = pl.col("arrival"), pl.col("arrival_right")
+    is_rewritten = rival_arrival > pl.max_horizontal(arrival, "first_arrival_right")
+    is_rewritten &= ~pl.col("is_restored_right")
+    is_restarted = pl.col("may_follow_restart_right") & ~pl.col("may_follow_restart")
+    reused = pairs.filter(
+        pl.col("rank_right") < pl.col("rank"),
+        is_rewritten | (is_restarted & (rival_arrival >= arrival)),
+    )
+    # A new file has won by its arrival, but its name can mean that it is late.
+    readings = parts.select("part", "readings")
+    late = (
+        pairs.filter(arrival == pl.col("first_arrival"))
+        .join(readings, "part")
+        .join(readings, left_on="part_right", right_on="part")
+        .explode("readings", "readings_right")
+        .filter(pl.col("readings") < pl.col("readings_right"))
+    )
+    return [
+        each.sort("arrival_right", "part_right", descending=True).select(
+            "key", "row_hash", "part", rival="part_right", is_new=is_applied
+        )
+        for each, is_applied in ((late, False), (reused, True))
+    ]
 
 
 def _keep_stored_values(conflicts: list[pl.DataFrame], entries: pl.DataFrame) -> pl.DataFrame:
