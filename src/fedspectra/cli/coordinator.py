@@ -38,6 +38,10 @@ def run_coordinator(
             show_default="the interface to the other replicas, and the port in the kit",
         ),
     ] = None,
+    probe_listen: Annotated[
+        str | None,
+        typer.Option(metavar="IP:PORT", help="Also serve /healthz and /readyz here, without TLS."),
+    ] = None,
     webhook_url: Annotated[
         str | None,
         typer.Option(
@@ -57,6 +61,7 @@ def run_coordinator(
         load_replica_config(kit_directory, data_directory, etcd_binary),
         listen_address=parse_listen_address("--listen", listen),
         etcd_listen_address=parse_listen_address("--etcd-listen", etcd_listen),
+        probe_address=parse_listen_address("--probe-listen", probe_listen),
         webhook_url=parse_webhook_url(webhook_url, "--webhook-url") if webhook_url else None,
     )
     serve_replica(config)

@@ -124,7 +124,9 @@ class Client:
                 )
             await self._wait_for_state(stack)
             if self.config.metrics_port is not None:
-                stack.enter_context(self.metrics.serve_metrics(self.config.metrics_port))
+                stack.enter_context(
+                    self.metrics.serve_metrics(self.config.metrics_host, self.config.metrics_port)
+                )
             participant = Participant(
                 self.config.kit_directory, self.config.state_directory, averages_versions=True
             )

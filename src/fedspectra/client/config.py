@@ -18,6 +18,9 @@ from fedspectra.tables.source import InputOptions
 from fedspectra.tables.urls import Url, parse_url
 from fedspectra.transport.webhook import parse_webhook_url
 
+_DEFAULT_METRICS_HOST = "127.0.0.1"
+"""Loopback, because the metrics and the probes have no authentication."""
+
 
 @dataclass(frozen=True, kw_only=True)
 class ClientConfig:
@@ -29,7 +32,8 @@ class ClientConfig:
     repair: bool = True
     """Repair the graph locally while the bank is flagged."""
     metrics_port: int | None = None
-    """Loopback port of the Prometheus metrics; None serves none."""
+    """Port of the Prometheus metrics and the probes; None serves none."""
+    metrics_host: str = _DEFAULT_METRICS_HOST
     webhook_url: URL | None = None
     """Receives the bank's incidents, stalled rounds and unreachable replicas."""
     examples: ExampleSettings = field(default_factory=ExampleSettings)
@@ -96,6 +100,7 @@ class _ConfigFile(Message, frozen=True, kw_only=True):
     state_directory: str = "state"
     repair: bool = True
     metrics_port: int | None = None
+    metrics_host: str = _DEFAULT_METRICS_HOST
     webhook_url: str | None = None
 
 
@@ -131,6 +136,7 @@ def load_client_config(path: Path | str) -> ClientConfig:
         source=BankSource(**options),
         repair=config.repair,
         metrics_port=config.metrics_port,
+        metrics_host=config.metrics_host,
         webhook_url=parse_webhook_url(url, f"{path}: webhook_url")
         if (url := config.webhook_url)
         else None,

@@ -103,14 +103,16 @@ class ClientMetrics:
                 self._evidence.labels(statistic).set(deviation)
 
     @contextmanager
-    def serve_metrics(self, port: int) -> Iterator[None]:
-        """Serve the metrics and the probes on loopback, because they have no authentication."""
+    def serve_metrics(self, host: str, port: int) -> Iterator[None]:
+        """Serve the metrics and the probes on `host`, an IPv4 address or its name."""
         try:
             server = make_server(
-                "127.0.0.1", port, self._handle_request, ThreadingWSGIServer, _SilentRequestHandler
+                host, port, self._handle_request, ThreadingWSGIServer, _SilentRequestHandler
             )
         except OSError as error:
-            raise ConfigurationError(f"cannot listen on metrics_port {port}: {error}") from error
+            raise ConfigurationError(
+                f"cannot listen on metrics_port {port} of metrics_host {host}: {error}"
+            ) from error
         threading.Thread(target=server.serve_forever, daemon=True).start()
         try:
             yield

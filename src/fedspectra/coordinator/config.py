@@ -63,6 +63,7 @@ class ReplicaConfig:
     configuration: ConfigurationStore
     listen_address: Endpoint | None = None
     etcd_listen_address: Endpoint | None = None
+    probe_address: Endpoint | None = None
     webhook_url: URL | None = None
     get_endpoint: Callable[[ReplicaAddress], tuple[str, int]] = attrgetter("peer_endpoint")
     """Returns the host and port through which this replica reaches a peer's HTTPS server."""

@@ -13,6 +13,8 @@ from fedspectra.coordinator.config import ReplicaConfig
 from fedspectra.coordinator.former_replica import delete_private_files
 from fedspectra.coordinator.http.server import serve_requests
 from fedspectra.coordinator.incidents.notifier import Notifier
+from fedspectra.coordinator.listening import Endpoint
+from fedspectra.coordinator.probes import serve_probes
 from fedspectra.coordinator.replica import Replica
 from fedspectra.pki.tls import create_server_context
 from fedspectra.protocol.errors import ConfigurationError, FedspectraError
@@ -70,8 +72,11 @@ async def serve_https(replica: Replica) -> None:
     application = Application(replica)
     context = create_server_context(replica.config.kit_directory)
     try:
-        with _open_listener(replica.config) as listener:
+        with _open_listener(replica.config, replica.config.get_listen_address()) as listener:
             async with asyncio.TaskGroup() as tasks:
+                if address := replica.config.probe_address:
+                    probe_listener = _open_listener(replica.config, address)
+                    tasks.create_task(serve_probes(probe_listener, replica))
                 tasks.create_task(serve_requests(listener, context, application.handle_request))
                 tasks.create_task(application.progress.run())
                 tasks.create_task(replica.run())
@@ -92,8 +97,8 @@ def _collect_garbage_periodically() -> None:
     asyncio.get_running_loop().call_later(_COLLECTION_INTERVAL, _collect_garbage_periodically)
 
 
-def _open_listener(config: ReplicaConfig) -> socket.socket:
-    host, port = config.get_listen_address()
+def _open_listener(config: ReplicaConfig, address: Endpoint) -> socket.socket:
+    host, port = address
     family = socket.AF_INET6 if ":" in host else socket.AF_INET
     try:
         return socket.create_server((host, port), family=family)

@@ -1,0 +1,5 @@
+apiVersion: v2
+name: fedspectra-bank
+description: One fedspectra bank. See docs/kubernetes.md.
+version: 0.4.0
+appVersion: 0.4.0

@@ -1,0 +1,5 @@
+apiVersion: v2
+name: fedspectra-replica
+description: One fedspectra replica. See docs/kubernetes.md.
+version: 0.4.0
+appVersion: 0.4.0
