@@ -13,7 +13,7 @@ import polars as pl
 from numpy.typing import NDArray
 
 from fedspectra.graph import memory
-from fedspectra.graph.index.adjacency import Adjacency
+from fedspectra.graph.index.adjacency import Adjacency, AdjacencyTables
 from fedspectra.graph.index.newest import Newest
 from fedspectra.graph.index.selection import NO_FANOUT
 from fedspectra.graph.overlay import AppliedOverlay
@@ -221,7 +221,8 @@ class Graph:
             for direction, name in ENDPOINT_COLUMNS.items():
                 if adjacency := earlier._adjacencies.get(direction):
                     nodes = np.concatenate((getattr(expired, name), getattr(changed, name)))
-                    self._adjacencies[direction] = own.update_adjacency(direction, adjacency, nodes)
+                    updated = own.update_adjacency(direction, adjacency, nodes)
+                    self._adjacencies.setdefault(direction, updated)
         for direction in ENDPOINT_COLUMNS:
             self._get_adjacency(direction)
 
@@ -362,6 +363,15 @@ class Graph:
         nodes = _check_indices("nodes", nodes, self.node_count)
         return self._get_adjacency(direction).find_newest(nodes)
 
+    def get_adjacency_tables(self, direction: Direction) -> AdjacencyTables:
+        """Return the index for kernels, which is valid only while this graph exists."""
+        return self._get_adjacency(direction).get_tables()
+
+    def get_column_pair(self, name: str) -> tuple[NDArray[Any], NDArray[Any]]:
+        """Return the column `name` of the snapshot's rows, and of those that the overlay adds."""
+        stored = self.storage.columns[name]
+        return stored, self.overlay.added_columns[name] if self.overlay else stored[:0]
+
     def _select_transfers(
         self,
         nodes: NDArray[Any],
@@ -390,11 +400,7 @@ class Graph:
         return ["src", "dst", *filter(self.has_column, names)]
 
     def _read_columns(self, names: list[str], rows: NDArray[np.uint32]) -> dict[str, NDArray[Any]]:
-        stored = self.storage.columns
-        pairs = [
-            (stored[name], self.overlay.added_columns[name] if self.overlay else stored[name][:0])
-            for name in names
-        ]
+        pairs = [*map(self.get_column_pair, names)]
         return dict(zip(names, gather_columns(pairs, rows), strict=True))
 
     def _get_adjacency(self, direction: Direction) -> Adjacency:

@@ -58,7 +58,7 @@ def _gather_words(
 ) -> None:
     if words.shape[1] == 1:
         values = words.reshape(-1)
-        _copy_rows(indices[start:stop], values, values[:0], target.reshape(-1)[start:stop])
+        gather_rows(indices[start:stop], values, values[:0], target.reshape(-1)[start:stop])
         return
     for index in range(start, stop):
         prefetch(words, indices[min(index + PREFETCH_DISTANCE, stop - 1)])
@@ -119,7 +119,7 @@ def _gather_in_order(
     triples = []
     for (stored, added), result in zip(columns, results, strict=True):
         if stored.itemsize < _NO_WORDS.itemsize:
-            _copy_rows(rows, stored, added, result)
+            gather_rows(rows, stored, added, result)
         else:
             triples.append((stored.view(np.uint32), added.view(np.uint32), result.view(np.uint32)))
     # A fixed tuple length keeps this to one compiled kernel and one call.
@@ -132,15 +132,15 @@ def _gather_in_order(
 def _gather_columns(start: int, stop: int, rows: NDArray[np.uint32], triples: Any) -> None:
     for stored, added, result in triples:
         if len(result) == len(rows):
-            _copy_rows(rows[start:stop], stored, added, result[start:stop])
+            gather_rows(rows[start:stop], stored, added, result[start:stop])
         elif len(result):
             stored_values, added_values = stored.view(np.uint64), added.view(np.uint64)
             values = result.view(np.uint64)[start:stop]
-            _copy_rows(rows[start:stop], stored_values, added_values, values)
+            gather_rows(rows[start:stop], stored_values, added_values, values)
 
 
 @compile_kernel
-def _copy_rows(
+def gather_rows(
     rows: NDArray[np.uint32], stored: NDArray[Any], added: NDArray[Any], result: NDArray[Any]
 ) -> None:
     """Loops this short keep more loads in flight by themselves than they do with a prefetch."""

@@ -6,12 +6,13 @@ positions in that list, so their results do not depend on the history of appends
 
 from collections.abc import Sequence
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from fedspectra.arrays import Float64Array, UInt32Array
-from fedspectra.graph.index.newest import Newest, create_scan_cache, find_newest
+from fedspectra.graph.index.newest import Newest, ScanCache, create_scan_cache, find_newest
 from fedspectra.graph.index.row_index import RowIndex
 from fedspectra.graph.index.scans import copy_rows, count_kept_rows, replace_entries
 from fedspectra.graph.index.selection import (
@@ -39,6 +40,14 @@ class Segment:
     """`compute_max_times(times)`."""
 
 
+class AdjacencyTables(NamedTuple):
+    """An `Adjacency` for kernels. It is valid only while that object exists."""
+
+    segments: SegmentTable
+    removal: SegmentTable
+    scan_cache: ScanCache
+
+
 class Adjacency:
     """Selects rows from `segments`. It keeps alive the arrays whose addresses the kernels use."""
 
@@ -48,6 +57,9 @@ class Adjacency:
         self._table = _create_table(segments)
         self._removal_table = _create_table([] if removal is None else [Segment(0, removal)])
         self._scan_cache = create_scan_cache(sum(len(each.index.rows) for each in segments))
+
+    def get_tables(self) -> AdjacencyTables:
+        return AdjacencyTables(self._table, self._removal_table, self._scan_cache)
 
     def hide_rows(
         self,

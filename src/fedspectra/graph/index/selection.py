@@ -47,7 +47,7 @@ def select_rows(
         if node >= len(node_keys):
             raise IndexError("nodes has an index outside [0, node_count)")
     ranges, removed_ranges = find_ranges(nodes, segments), find_ranges(nodes, removal)
-    degrees = _sum_ranges(ranges, removed_ranges)
+    degrees = sum_ranges(ranges, removed_ranges)
     offsets = np.empty(len(nodes) + 1, np.int64)
     offsets[0] = 0
     for index in range(len(nodes)):
@@ -90,7 +90,7 @@ def find_rows(
     `removal` is as in `select_rows`.
     """
     ranges, removed_ranges = find_ranges(nodes, segments), find_ranges(nodes, removal)
-    degrees = _sum_ranges(ranges, removed_ranges)
+    degrees = sum_ranges(ranges, removed_ranges)
     entries, owners = positions.copy(), np.empty_like(positions)
     for index, node in enumerate(nodes):
         start, stop = offsets[index], offsets[index + 1]
@@ -165,7 +165,7 @@ def find_ranges(nodes: UInt32Array, segments: SegmentTable) -> NDArray[np.int64]
 
 
 @compile_kernel
-def _sum_ranges(ranges: NDArray[np.int64], removed_ranges: NDArray[np.int64]) -> NDArray[np.int64]:
+def sum_ranges(ranges: NDArray[np.int64], removed_ranges: NDArray[np.int64]) -> NDArray[np.int64]:
     degrees = np.zeros(ranges.shape[1], np.int64)
     for sign, table in ((1, ranges), (-1, removed_ranges)):
         for segment in range(len(table)):

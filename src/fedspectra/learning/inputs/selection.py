@@ -54,11 +54,11 @@ def include_newest(
         newest = graph.find_newest(nodes[hubs], direction)
         if added_times is not None:
             newest.positions[added_times[hubs] >= newest.times[:, -1], -1] = -1
-        _replace_positions(offsets[hubs], newest, positions)
+        replace_positions(offsets[hubs], newest, positions)
 
 
 @compile_kernel
-def _replace_positions(starts: Int64Array, newest: Newest, positions: UInt32Array) -> None:
+def replace_positions(starts: Int64Array, newest: Newest, positions: UInt32Array) -> None:
     """Put the `newest` into the samples of `FANOUT` ascending `positions` from each of `starts`.
 
     They replace positions of the reservoir, evenly spread over it.

@@ -44,7 +44,7 @@ def encode_transfers(chunks: list[Transfers], scale: TransferScale) -> UInt32Arr
     """Return the code of each transfer of `chunks`, in one array."""
     codes, start = np.empty(sum(map(len, chunks)), np.uint32), 0
     for transfers in chunks:
-        _encode_columns(*_get_columns(transfers), scale, codes[start:])
+        encode_columns(*_get_columns(transfers), scale, codes[start:])
         start += len(transfers)
     return codes
 
@@ -64,7 +64,7 @@ def _get_columns(transfers: Transfers) -> tuple[NDArray[np.float32], NDArray[np.
 
 
 @compile_kernel
-def _encode_columns(
+def encode_columns(
     amounts: NDArray[np.float32],
     timestamps: NDArray[np.float64],
     scale: TransferScale,

@@ -1,0 +1,235 @@
+"""`DefaultNetwork` as kernels, whose inputs stay in the CPU cache and which never take the GIL."""
+
+from typing import NamedTuple
+
+import numpy as np
+from torch import nn
+
+from fedspectra.arrays import Float32Array, Int64Array, UInt32Array
+from fedspectra.kernels import simd
+from fedspectra.kernels.compilation import compile_inline_kernel, compile_kernel
+from fedspectra.kernels.gather import allocate_records
+from fedspectra.kernels.memory import prefetch
+from fedspectra.kernels.simd import Vector, multiply_add
+from fedspectra.learning.inputs.label_evidence import (
+    PADDING_SIZE,
+    SET_COUNT,
+    write_edge_inputs,
+)
+from fedspectra.learning.inputs.node_inputs import NodeTables, write_node_inputs
+from fedspectra.learning.inputs.sampling import TransferSample, merge_partners, slice_sample
+from fedspectra.learning.network import EDGE_INPUT_GAIN, DefaultNetwork, Network
+from fedspectra.learning.states import decode_states, encode_states
+
+MESSAGE_SIZE, _HIDDEN_SIZE = 32, 64
+_STATE_SIZE = MESSAGE_SIZE + _HIDDEN_SIZE
+STATE_WORD_COUNT = 1 + _STATE_SIZE // 4
+_BLOCK_SIZE = 48
+_load_message, _broadcast_message, _ = simd.define_vectors(MESSAGE_SIZE)
+_load_hidden, _, _ = simd.define_vectors(_HIDDEN_SIZE)
+
+
+class Weights(NamedTuple):
+    """A layer is [input + 1, output] with its bias in the last row, unless noted."""
+
+    encoder: Float32Array
+    projection: Float32Array
+    edge_encoder: Float32Array
+    """[input, output], including the gain."""
+    update: Float32Array
+    classifier: Float32Array
+    """[class, input + 1]"""
+
+
+def create_weights(network: Network) -> Weights | None:
+    """Return the weights of `network`, or None unless it is the default one of the default size."""
+    if type(network) is not DefaultNetwork or network.encoder.out_features != _HIDDEN_SIZE:
+        return None
+
+    def stack_layer(layer: nn.Linear) -> Float32Array:
+        return np.vstack([layer.weight.detach().numpy().T, layer.bias.detach().numpy()])
+
+    def align_matrix(values: Float32Array) -> Float32Array:
+        aligned = allocate_records(1, values.size)[0, : values.size].view(np.float32)
+        aligned[:] = values.ravel()
+        return aligned.reshape(values.shape)
+
+    matrices = (
+        stack_layer(network.encoder),
+        stack_layer(network.projection),
+        (network.edge_encoder.weight.T * EDGE_INPUT_GAIN).detach().numpy(),
+        stack_layer(network.update),
+        stack_layer(network.classifier).T,
+    )
+    return Weights(*map(align_matrix, matrices))
+
+
+@compile_kernel
+def encode_nodes(
+    tables: NodeTables,
+    weights: Weights,
+    nodes: UInt32Array,
+    sample: TransferSample,
+    messages: UInt32Array,
+    indices: UInt32Array,
+    states: UInt32Array,
+) -> None:
+    """Write the message records of `nodes`, which have `sample`, to `messages[indices]`.
+
+    `states` gets the [node, `STATE_WORD_COUNT`] records of `score_nodes`, unless it has no rows.
+    """
+    size, tag_count = min(_BLOCK_SIZE, len(nodes)), SET_COUNT * len(weights.classifier)
+    inputs = np.empty((size, len(weights.encoder) - 1), np.float32)
+    label_sets = np.empty((size, tag_count), np.uint32)
+    values, no_tags = np.empty((size, _STATE_SIZE), np.float32), np.empty((0, 0), np.uint32)
+    records = np.zeros((size, messages.shape[1]), np.uint32)
+    for start in range(0, len(nodes), _BLOCK_SIZE):
+        stop = min(start + _BLOCK_SIZE, len(nodes))
+        count, block = stop - start, slice_sample(sample, start, stop)
+        write_node_inputs(0, count, tables, nodes[start:stop], block, inputs, label_sets)
+        for index in indices[start:stop]:
+            prefetch(messages, index)
+        _apply_hidden_layer(inputs[:count], weights.encoder, values)
+        _project_states(values[:count], weights.projection)
+        encode_states(values, MESSAGE_SIZE, label_sets, records[:count])
+        encode_states(values, _STATE_SIZE, no_tags, states[start:stop])
+        for row in range(count):
+            for column in range(0, records.shape[1], simd.LANE_COUNT):
+                width = records.shape[1] - column
+                words = simd.load(records, (row, column), width)
+                simd.store(messages, (indices[start + row], column), words, width)
+
+
+@compile_kernel
+def score_nodes(
+    tables: NodeTables,
+    weights: Weights,
+    nodes: UInt32Array,
+    sample: TransferSample,
+    messages: UInt32Array,
+    states: UInt32Array,
+    logits: Float32Array,
+) -> None:
+    """Write the [node, class] `logits` of `nodes`. The partners of `sample` index `messages`."""
+    size, classifier = min(_BLOCK_SIZE, len(nodes)), weights.classifier
+    combined = np.empty((size, len(weights.update) - 1), np.float32)
+    values = np.empty((size, _STATE_SIZE), np.float32)
+    for start in range(0, len(nodes), _BLOCK_SIZE):
+        stop = min(start + _BLOCK_SIZE, len(nodes))
+        block = slice_sample(sample, start, stop)
+        edges = merge_partners(block)
+        partners = edges.partners
+        for partner in partners:
+            prefetch(messages, partner)
+        inputs = np.empty((len(weights.edge_encoder), len(partners) + PADDING_SIZE), np.float32)
+        write_edge_inputs(
+            nodes[start:stop], tables.node_keys, block, edges, messages, partners, inputs
+        )
+        _pool_messages(weights, edges.offsets, partners, inputs, messages, combined)
+        rows = np.arange(start, stop).astype(np.uint32)
+        decode_states(states, rows, _STATE_SIZE, 0, values)
+        for row in range(stop - start):
+            simd.store(combined, (row, 0), _load_hidden(values, (row, MESSAGE_SIZE)))
+        _apply_hidden_layer(combined[: stop - start], weights.update, values)
+        for row in range(stop - start):
+            hidden = _load_hidden(values, (row, MESSAGE_SIZE))
+            for label in range(len(classifier)):
+                product = simd.reduce_sum(hidden * _load_hidden(classifier, (label, 0)))
+                logits[start + row, label] = product + classifier[label, _HIDDEN_SIZE]
+
+
+@compile_kernel
+def _pool_messages(
+    weights: Weights,
+    offsets: Int64Array,
+    partners: UInt32Array,
+    edge_inputs: Float32Array,
+    messages: UInt32Array,
+    combined: Float32Array,
+) -> None:
+    """Write each segment's compressed sum and maximum after the hidden columns of `combined`."""
+    scales, codes = messages.view(np.float32), messages.view(np.int8)
+    matrix, tag_count = weights.edge_encoder, SET_COUNT * len(weights.classifier)
+    for segment in range(len(offsets) - 1):
+        sums = maxima = _broadcast_message(0.0)
+        for edge in range(np.uint64(offsets[segment]), np.uint64(offsets[segment + 1])):
+            partner = partners[edge]
+            scale = scales[partner, np.uint64(tag_count)]
+            message = _load_message(codes, (partner, 4 * tag_count + 4)) * scale
+            for row in range(np.uint64(0), np.uint64(len(matrix))):
+                weight = _load_message(matrix, (row, 0))
+                message = multiply_add(weight, edge_inputs[row, edge], message)
+            message = simd.maximum(0, message)
+            sums, maxima = sums + message, simd.maximum(maxima, message)
+        column = _HIDDEN_SIZE + MESSAGE_SIZE * (segment & 1)
+        simd.store(combined, (segment >> 1, column), _compute_log1p(sums))
+        simd.store(combined, (segment >> 1, column + 2 * MESSAGE_SIZE), maxima)
+
+
+@compile_inline_kernel
+def _compute_log1p(values: Vector) -> Vector:
+    """Return log(1 + `values`) from the exponent and a series for the mantissa. NaN stays NaN."""
+    bits = simd.view_as_integer(values + 1)
+    fraction = simd.to_float(bits & 0x7FFFFF) * np.float32(2.0**-23)
+    ratio = fraction / (fraction + 2)
+    series = values * 0
+    for power in range(13, 0, -2):
+        series = multiply_add(series, ratio * ratio, 2 / power)
+    return multiply_add(simd.to_float((bits >> 23) - 127), np.float32(np.log(2)), ratio * series)
+
+
+@compile_kernel
+def _apply_hidden_layer(inputs: Float32Array, layer: Float32Array, states: Float32Array) -> None:
+    """Write the layer's ReLU to the hidden columns of `states`. Six rows fill the registers."""
+    last = len(inputs) - 1
+    for first in range(0, len(inputs), 6):
+        a = b = c = d = e = f = _load_hidden(layer, (inputs.shape[1], 0))
+        rows = _clip_rows(first, last)
+        for column in range(np.uint64(0), np.uint64(inputs.shape[1])):
+            weight = _load_hidden(layer, (column, 0))
+            a, b, c = _add_products(weight, inputs, rows[:3], column, (a, b, c))
+            d, e, f = _add_products(weight, inputs, rows[3:], column, (d, e, f))
+        for index, sums in enumerate((a, b, c, d, e, f)):
+            simd.store(states, (rows[index], MESSAGE_SIZE), simd.maximum(0, sums))
+
+
+@compile_kernel
+def _project_states(states: Float32Array, layer: Float32Array) -> None:
+    """Write the message columns of `states` from their hidden columns."""
+    last = len(states) - 1
+    for first in range(0, len(states), 6):
+        a = b = c = d = e = f = _load_message(layer, (_HIDDEN_SIZE, 0))
+        rows = _clip_rows(first, last)
+        for index in range(_HIDDEN_SIZE):
+            weight, column = _load_message(layer, (index, 0)), np.uint64(MESSAGE_SIZE + index)
+            a, b, c = _add_products(weight, states, rows[:3], column, (a, b, c))
+            d, e, f = _add_products(weight, states, rows[3:], column, (d, e, f))
+        for index, sums in enumerate((a, b, c, d, e, f)):
+            simd.store(states, (rows[index], 0), sums)
+
+
+@compile_inline_kernel
+def _clip_rows(first: int, last: int) -> tuple[np.uint64, ...]:
+    return (
+        np.uint64(first),
+        np.uint64(min(first + 1, last)),
+        np.uint64(min(first + 2, last)),
+        np.uint64(min(first + 3, last)),
+        np.uint64(min(first + 4, last)),
+        np.uint64(min(first + 5, last)),
+    )
+
+
+@compile_inline_kernel
+def _add_products(
+    weight: Vector,
+    inputs: Float32Array,
+    rows: tuple[np.uint64, ...],
+    column: int | np.uint64,
+    sums: tuple[Vector, Vector, Vector],
+) -> tuple[Vector, Vector, Vector]:
+    return (
+        multiply_add(weight, inputs[rows[0], column], sums[0]),
+        multiply_add(weight, inputs[rows[1], column], sums[1]),
+        multiply_add(weight, inputs[rows[2], column], sums[2]),
+    )
