@@ -3,7 +3,7 @@ import pytest
 
 from fedspectra.graph.differences import find_changed_nodes
 from fedspectra.graph.transfers import Overlay
-from fedspectra.learning import messages
+from fedspectra.learning import fused, messages
 from fedspectra.learning.inference import Predictor, estimate_calibration
 from fedspectra.learning.messages import MessageTable
 from fedspectra.system import memory_limit
@@ -54,13 +54,15 @@ def test_large_change_encodes_only_its_own_nodes_and_a_pass_each_partner_once(
     nodes = find_changed_nodes(graph, predictors[0].builder.graph)
     rows = np.setdiff1d(graph.account_rows[nodes], -1)
 
-    with predictors[1].network.encoder.register_forward_hook(
-        lambda module, inputs, output: encoded_counts.append(len(output))
-    ):
-        approximate = table.predict_probabilities(rows)
-        assert sum(encoded_counts) <= len(nodes)
-        encoded_counts.clear()
-        batches = [table.predict_probabilities(each, table.revision) for each in np.split(ROWS, 30)]
+    def encode_nodes(*arguments):
+        encoded_counts.append(len(arguments[2]))
+        fused.encode_nodes(*arguments)
+
+    monkeypatch.setattr(messages, "encode_nodes", encode_nodes)
+    approximate = table.predict_probabilities(rows)
+    assert 0 < sum(encoded_counts) <= len(nodes)
+    encoded_counts.clear()
+    batches = [table.predict_probabilities(each, table.revision) for each in np.split(ROWS, 30)]
 
     assert 0 < np.abs(approximate - expected[rows]).max() < 0.02
     assert sum(encoded_counts) <= graph.node_count + graph.account_count

@@ -64,6 +64,11 @@ def create_weights(network: Network) -> Weights | None:
     return Weights(*map(align_matrix, matrices))
 
 
+def get_message_word_count(weights: Weights) -> int:
+    """Return the words of a message record: label sets, scale and values, without padding."""
+    return SET_COUNT * len(weights.classifier) + 1 + MESSAGE_SIZE // 4
+
+
 @compile_kernel
 def encode_nodes(
     tables: NodeTables,

@@ -1,5 +1,7 @@
 """Class probabilities for any of a graph's accounts."""
 
+import copy
+from functools import cached_property, partial
 from pathlib import Path
 from tempfile import gettempdir
 from typing import NamedTuple
@@ -11,7 +13,7 @@ from numpy.typing import NDArray
 from fedspectra.arrays import Float32Array
 from fedspectra.graph.version import Graph
 from fedspectra.kernels.threads import run_in_parallel
-from fedspectra.learning.bank_labels import read_bank_labels
+from fedspectra.learning.bank_labels import BankLabels, read_bank_labels
 from fedspectra.learning.examples import Examples
 from fedspectra.learning.inputs.builder import InputBuilder
 from fedspectra.learning.inputs.normalization import Normalization, estimate_normalization
@@ -61,14 +63,32 @@ class Predictor:
         self._model, self._directory = model, temporary_directory
         self._bias: Float32Array | None
         normalization, implied_share, self._bias = calibration or (None, None, None)
-        self.labels = read_bank_labels(
-            graph, model.class_count, examples.log if examples else None, implied_share
+        self._read_labels = partial(
+            read_bank_labels, class_count=model.class_count, implied_share=implied_share
         )
-        self.builder = InputBuilder(
-            graph, model, labels=self.labels.inputs, normalization=normalization
-        )
+        self._create_builder = partial(InputBuilder, model=model, normalization=normalization)
+        self._graph, self._log = graph, examples.log if examples else None
+        self.builder = self._create_builder(graph, labels=self.labels.inputs)
         self._module = instantiate_model(model, parameters)
         self.network = self._module.network
+
+    @cached_property
+    def labels(self) -> BankLabels:
+        """The labels of the graph."""
+        return self._read_labels(self._graph, log=self._log)
+
+    def with_graph(self, graph: Graph, examples: Examples | None) -> "Predictor":
+        """Return the predictor of `graph` and its `examples`, under the same `calibration`.
+
+        If `graph` shares its labels with the present graph, this does not read them.
+        """
+        predictor = copy.copy(self)
+        vars(predictor).pop("labels", None)
+        predictor._graph, predictor._log = graph, examples.log if examples else None
+        is_shared = graph.labels is self._graph.labels
+        labels = self.builder.tables.labels if is_shared else predictor.labels.inputs
+        predictor.builder = self._create_builder(graph, labels=labels)
+        return predictor
 
     def fit_bias(self) -> Float32Array:
         """Return the `Calibration.bias` that fits the graph's labels, from a sample of accounts."""

@@ -16,7 +16,10 @@ from torch import Tensor
 from fedspectra.arrays import Float32Array, UInt32Array
 from fedspectra.graph.index.node_set import NodeSet
 from fedspectra.graph.progress import ProgressLog
+from fedspectra.kernels.compilation import view_read_only
+from fedspectra.kernels.gather import allocate_records
 from fedspectra.kernels.threads import run_in_parallel
+from fedspectra.learning import fused
 from fedspectra.learning.hop_states import HopStates
 from fedspectra.learning.inputs.builder import InputBuilder
 from fedspectra.learning.inputs.sampling import merge_partners
@@ -36,14 +39,17 @@ def compute_network_logits(
 ) -> Float32Array:
     """Return the [node, class] logits of `network` for `nodes`.
 
-    The states of millions of `nodes` go to an unnamed file in `directory`, by default the system's
-    temporary directory.
+    Under a network without fused kernels, the states of millions of `nodes` go to an unnamed file
+    in `directory`, by default the system's temporary directory.
     """
     node_sets = [NodeSet.from_arrays([nodes], builder.graph.node_count)]
     for _ in range(network.hop_count):
         node_sets.insert(0, add_partners(builder, node_sets[0]))
     accounts = node_sets[-1]
     logits = np.empty((len(accounts), builder.shape.class_count), np.float32)
+    if weights := fused.create_weights(network):
+        _write_fused_logits(weights, builder, node_sets[0], accounts, logits)
+        return logits.take(accounts.find_indices(nodes), axis=0)
     with ExitStack() as files:
         create_states = partial(HopStates, network.source_size, files, directory)
         states = create_states(*node_sets[:2])
@@ -75,10 +81,50 @@ def add_partners(builder: InputBuilder, targets: NodeSet) -> NodeSet:
     return NodeSet.from_arrays(arrays, node_count)
 
 
-def _encode_nodes(network: Network, builder: InputBuilder, states: HopStates) -> None:
-    is_whole_graph = len(states.sources) > _MIN_WHOLE_GRAPH_SHARE * builder.graph.node_count
+def _add_partner_table(builder: InputBuilder, sources: NodeSet) -> InputBuilder:
+    """Return `builder` with a partner table, if encoding `sources` is faster with one."""
+    is_whole_graph = len(sources) > _MIN_WHOLE_GRAPH_SHARE * builder.graph.node_count
     if is_whole_graph and len(builder.tables.partner_records) == 0:
-        builder = builder.with_partner_table(builder.create_partner_table())
+        return builder.with_partner_table(builder.create_partner_table())
+    return builder
+
+
+def _write_fused_logits(
+    weights: fused.Weights,
+    builder: InputBuilder,
+    sources: NodeSet,
+    accounts: NodeSet,
+    logits: Float32Array,
+) -> None:
+    """Write the `logits` of `accounts`. Each is encoded twice, so that no state is stored."""
+    builder = _add_partner_table(builder, sources)
+    tables, word_count = builder.tables, fused.get_message_word_count(weights)
+    messages = allocate_records(len(sources), word_count)
+
+    def write_messages(start: int, nodes: UInt32Array) -> None:
+        indices = np.arange(start, start + len(nodes), dtype=np.uint32)
+        sample = builder.sample_stored_transfers(nodes)
+        fused.encode_nodes(tables, weights, nodes, sample, messages, indices, messages[:0])
+
+    def write_logits(start: int, nodes: UInt32Array) -> None:
+        sample, indices = builder.sample_stored_transfers(nodes), np.zeros(len(nodes), np.uint32)
+        states = np.empty((len(nodes), fused.STATE_WORD_COUNT), np.uint32)
+        fused.encode_nodes(tables, weights, nodes, sample, messages[:1].copy(), indices, states)
+        # `score_nodes` reads the sources as the nodes of a smaller graph.
+        sample = sample._replace(partners=sources.find_indices(sample.partners))
+        targets = sources.find_indices(nodes)
+        fused.score_nodes(source_tables, weights, targets, sample, messages, states, logits[start:])
+
+    source_tables = tables
+    if len(sources) < len(tables.node_keys):
+        keys = tables.node_keys[sources.list_nodes(0, len(sources))]
+        source_tables = tables._replace(node_keys=view_read_only(keys))
+    _visit_nodes("Encoding nodes", write_messages, builder, sources)
+    _visit_nodes("Scoring accounts", write_logits, builder, accounts)
+
+
+def _encode_nodes(network: Network, builder: InputBuilder, states: HopStates) -> None:
+    builder = _add_partner_table(builder, states.sources)
 
     def write_states(start: int, nodes: UInt32Array) -> None:
         inputs, label_sets = builder.build_node_inputs(nodes)

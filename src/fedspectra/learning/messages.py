@@ -8,10 +8,11 @@ import torch
 from fedspectra.arrays import Float32Array, UInt32Array
 from fedspectra.kernels.gather import allocate_records
 from fedspectra.kernels.threads import run_in_parallel
+from fedspectra.learning.fused import STATE_WORD_COUNT, create_weights, encode_nodes, score_nodes
 from fedspectra.learning.inference import Predictor
 from fedspectra.learning.inputs.label_evidence import get_evidence_size
 from fedspectra.learning.inputs.node_inputs import PARTNER_WORD_COUNT, describe_partners
-from fedspectra.learning.inputs.sampling import Edges, TransferSample, merge_partners, sort_distinct
+from fedspectra.learning.inputs.sampling import TransferSample, merge_partners, sort_distinct
 from fedspectra.learning.labels import AccountRows
 from fedspectra.learning.layerwise import get_chunk_size
 from fedspectra.learning.states import allocate_state_records, compress_states, read_states
@@ -28,7 +29,6 @@ class _Targets(NamedTuple):
 
     nodes: UInt32Array
     sample: TransferSample
-    edges: Edges
     state_records: UInt32Array
 
 
@@ -45,6 +45,7 @@ class MessageTable:
         self.predictor, self.revision = predictor, 1
         self._builder = builder = predictor.builder
         graph, network = builder.graph, predictor.network
+        self._weights = create_weights(network)
         self._state_size = network.encode(torch.zeros(1, builder.shape.node_input_size)).shape[1]
         self._source_size = min(network.source_size or self._state_size, self._state_size)
         self._tag_count = get_evidence_size(builder.shape.class_count)
@@ -59,8 +60,9 @@ class MessageTable:
         self._revisions = np.zeros(len(self._messages), np.uint32)
         """Of each node's message, or 0 if it has none."""
         capacity = get_capacity(word_count + 1 + PARTNER_WORD_COUNT)
-        self._partner_records = allocate_records(capacity, PARTNER_WORD_COUNT)
-        self._describe_nodes(np.arange(graph.node_count, dtype=np.uint32))
+        self._partner_records = builder.create_partner_table(capacity)
+        if capacity:
+            self._builder = builder.with_partner_table(self._partner_records)
 
     def advance_graph(self, predictor: Predictor, changed_nodes: UInt32Array) -> bool:
         """Continue with `predictor`, or return False if its graph needs a new table.
@@ -89,7 +91,7 @@ class MessageTable:
             return self.predictor.predict_probabilities(rows)
         builder, nodes = self._builder, self._builder.graph.account_nodes[rows]
         chunks = run_in_parallel(
-            lambda start, stop: self._encode_targets(nodes[start:stop]),
+            lambda start, stop: self._encode_nodes(nodes[start:stop], are_targets=True),
             len(nodes),
             chunk_size=get_chunk_size(builder, len(nodes)),
         )
@@ -98,7 +100,7 @@ class MessageTable:
             outdated = outdated[self._revisions[outdated] == 0]
 
         def encode_partners(start: int, stop: int) -> None:
-            self._encode_nodes(outdated[start:stop])
+            self._encode_nodes(outdated[start:stop], are_targets=False)
 
         run_in_parallel(
             encode_partners, len(outdated), chunk_size=get_chunk_size(builder, len(outdated))
@@ -123,29 +125,38 @@ class MessageTable:
 
     def _find_outdated_partners(self, chunks: list[_Targets], min_revision: int) -> UInt32Array:
         def filter_partners(index: int, _: int) -> UInt32Array:
-            partners = chunks[index].edges.partners
-            return partners.compress(self._revisions.take(partners) < min_revision)
+            partners = chunks[index].sample.partners
+            return sort_distinct(partners.compress(self._revisions.take(partners) < min_revision))
 
         return sort_distinct(*run_in_parallel(filter_partners, len(chunks), chunk_size=1))
 
     @torch.inference_mode()
-    def _encode_nodes(self, nodes: UInt32Array) -> tuple[TransferSample, Float32Array]:
-        """Store the messages of `nodes`, and return their sample and their states."""
-        sample = self._builder.sample_transfers(nodes)
-        inputs, label_sets = self._builder.build_sampled_inputs(nodes, sample)
-        states = self.predictor.network.encode(torch.from_numpy(inputs)).contiguous().numpy()
-        self._messages[nodes] = compress_states(states, self._source_size, label_sets)
+    def _encode_nodes(self, nodes: UInt32Array, *, are_targets: bool) -> _Targets:
+        """Store the messages of `nodes`. The result has state records only if `are_targets`."""
+        builder, count = self._builder, len(nodes) * are_targets
+        sample = builder.sample_stored_transfers(nodes)
+        if self._weights:
+            records = np.empty((count, STATE_WORD_COUNT), np.uint32)
+            encode_nodes(
+                builder.tables, self._weights, nodes, sample, self._messages, nodes, records
+            )
+        else:
+            inputs, label_sets = builder.build_sampled_inputs(nodes, sample)
+            states = self.predictor.network.encode(torch.from_numpy(inputs)).contiguous().numpy()
+            self._messages[nodes] = compress_states(states, self._source_size, label_sets)
+            records = compress_states(states[:count], self._state_size)
         self._revisions[nodes] = self.revision
-        return sample, states
-
-    def _encode_targets(self, nodes: UInt32Array) -> _Targets:
-        sample, states = self._encode_nodes(nodes)
-        records = compress_states(states, self._state_size)
-        return _Targets(nodes, sample, merge_partners(sample), records)
+        return _Targets(nodes, sample, records)
 
     @torch.inference_mode()
     def _compute_logits(self, targets: _Targets) -> Float32Array:
-        (nodes, sample, edges, records), network = targets, self.predictor.network
+        (nodes, sample, records), network = targets, self.predictor.network
+        if self._weights:
+            tables, shape = self._builder.tables, (len(nodes), self._builder.shape.class_count)
+            logits = np.empty(shape, np.float32)
+            score_nodes(tables, self._weights, nodes, sample, self._messages, records, logits)
+            return logits
+        edges = merge_partners(sample)
         sources = read_states(self._messages, edges.partners, self._source_size, self._tag_count)
         labels = self._messages, edges.partners
         block = self._builder.build_block(nodes, sample, edges, np.arange(len(sources)), labels)

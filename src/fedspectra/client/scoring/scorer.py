@@ -86,17 +86,18 @@ class IncrementalScorer:
 
         `changed_nodes` are at least those in which `graph` differs from that of the previous call.
         """
-        predictor = epoch.create_predictor(graph, examples, self._state_directory)
-        is_kept = (
-            self._state is not None
-            and self._state[0] is epoch
-            and has_same_node_indices(graph, self.graph)
-            and (graph is self.graph or self._state[1].advance_graph(predictor, changed_nodes))
-        )
-        if not is_kept:
-            self._state = None  # Frees the table before the next one is allocated.
-            self._state = epoch, MessageTable(predictor)
-        return is_kept
+        if self._state is None or self._state[0] is not epoch:
+            predictor = epoch.create_predictor(graph, examples, self._state_directory)
+        elif graph is self.graph:
+            return True
+        else:
+            predictor = self._state[1].predictor.with_graph(graph, examples)
+            has_same_indices = has_same_node_indices(graph, self.graph)
+            if has_same_indices and self._state[1].advance_graph(predictor, changed_nodes):
+                return True
+        self._state = None  # Frees the table before the next one is allocated.
+        self._state = epoch, MessageTable(predictor)
+        return False
 
     def score_rows(self, rows: AccountRows, min_revision: int = 0) -> pl.DataFrame:
         """Return the `create_score_frame` of the distinct account `rows`.

@@ -42,10 +42,12 @@ from fedspectra.learning.inputs.node_inputs import (
 )
 from fedspectra.learning.inputs.normalization import Normalization, estimate_normalization
 from fedspectra.learning.inputs.sampling import (
+    NO_ADDITIONS,
     Edges,
     TransferSample,
     TransferSampler,
     merge_partners,
+    sample_nodes,
     sort_distinct,
 )
 from fedspectra.learning.inputs.transfer_statistics import (
@@ -151,15 +153,19 @@ class InputBuilder:
         )
         return builder
 
-    def create_partner_table(self) -> NDArray[np.uint32]:
-        """Return what each node contributes to the inputs of its partners, in one cache line."""
-        records = allocate_records(self.graph.node_count, PARTNER_WORD_COUNT)
+    def create_partner_table(self, capacity: int | None = None) -> NDArray[np.uint32]:
+        """Return what each node contributes to the inputs of its partners, in one cache line.
+
+        The table has `capacity` rows, by default one per node.
+        """
+        node_count = self.graph.node_count
+        records = allocate_records(node_count if capacity is None else capacity, PARTNER_WORD_COUNT)
 
         def write_records(start: int, stop: int) -> None:
             nodes = np.arange(start, stop, dtype=np.uint32)
             describe_partners(self.tables, nodes, records[start:stop])
 
-        run_in_parallel(write_records, len(records), chunk_size=1 << 15)
+        run_in_parallel(write_records, min(len(records), node_count), chunk_size=1 << 15)
         return records
 
     def with_partner_table(self, records: NDArray[np.uint32]) -> "InputBuilder":
@@ -172,6 +178,10 @@ class InputBuilder:
         """Return the sampled transfers of `nodes`. A call reads a page of the store once."""
         sample = self.sampler.sample_transfers(nodes, self._seed)
         return simulate_fault(self._fault, nodes, sample) if self._fault else sample
+
+    def sample_stored_transfers(self, nodes: UInt32Array) -> TransferSample:
+        """Return `sample_transfers(nodes)` from one kernel. It ignores a cutoff and a fault."""
+        return sample_nodes(self.sampler.tables, nodes, self._seed, NO_ADDITIONS)
 
     def sample_edges(self, nodes: UInt32Array) -> Edges:
         """Return the distinct sampled partners of `nodes`, in parallel and in little memory."""

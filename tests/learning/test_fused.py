@@ -1,0 +1,81 @@
+import numpy as np
+import polars as pl
+import pytest
+from msgspec.structs import replace
+
+from fedspectra.graph.build import build_graph
+from fedspectra.graph.transfers import Overlay
+from fedspectra.learning import register_architecture
+from fedspectra.learning.fused import create_weights
+from fedspectra.learning.inference import Predictor, estimate_calibration
+from fedspectra.learning.inputs.sampling import (
+    NO_NODE,
+    Additions,
+    TransferSampler,
+    estimate_transfer_scale,
+    sample_nodes,
+)
+from fedspectra.learning.messages import MessageTable
+from fedspectra.learning.network import DefaultNetwork
+from tests.support.learning.small_banks import MODEL, create_frames, train_federated
+
+
+class UnfusedNetwork(DefaultNetwork):
+    """A subclass runs in PyTorch."""
+
+
+def create_frames_with_hubs(columns):
+    accounts, transfers = create_frames(0)
+    hub_transfers = transfers.with_columns(pl.col("src") % 3, pl.col("dst") % 50)
+    return accounts, pl.concat([transfers, hub_transfers]).select("src", "dst", *columns)
+
+
+@pytest.mark.parametrize(("class_count", "columns"), [(2, ["amount", "timestamp"]), (12, [])])
+def test_kernels_give_the_scores_of_pytorch(class_count, columns):
+    register_architecture("unfused", UnfusedNetwork)
+    accounts, transfers = create_frames_with_hubs(columns)
+    labels = pl.col("label") * (1 + pl.col("account_id") % (class_count - 1))
+    graph = build_graph(accounts.with_columns(labels.cast(pl.Int16)), transfers)
+    hidden_rows, model = np.arange(0, graph.row_count, 7), replace(MODEL, class_count=class_count)
+    graph = graph.with_overlay(Overlay(hidden_rows, graph.read_transfers(hidden_rows[:99])))
+    parameters = train_federated([graph], model, round_count=3)
+    calibration = estimate_calibration(graph, model, None)
+    own, reference = (
+        Predictor(graph, parameters, replace(model, architecture=name), calibration=calibration)
+        for name in ("default", "unfused")
+    )
+    assert create_weights(own.network) and not create_weights(reference.network)
+
+    for rows in (np.arange(len(accounts)), np.array([599, 300, 1])):
+        expected = reference.predict_probabilities(rows)
+        errors = np.abs(own.predict_probabilities(rows) / expected - 1)
+        # A last-bit difference can move a state to the adjacent one-byte code.
+        assert np.median(errors) < 1e-5 and errors.max() < 5e-3
+        np.testing.assert_allclose(
+            MessageTable(reference).predict_probabilities(rows), expected, 1e-5
+        )
+
+
+def test_addition_is_sampled_as_the_last_row_of_the_graph():
+    accounts, transfers = create_frames_with_hubs(["amount", "timestamp"])
+    graph = build_graph(accounts, transfers)
+    sampler = TransferSampler(graph, estimate_transfer_scale(graph))
+    nodes, times = np.array([0, 0, 70, 1], np.uint32), np.array([1.72e9, 1.7e9, 1.71e9, 1.72e9])
+    partners = np.array([[9, NO_NODE], [9, NO_NODE], [NO_NODE, 2], [1, 1]], np.uint32)
+
+    actual = sample_nodes(sampler.tables, nodes, 0, Additions(partners, np.ones(4, "f4"), times))
+
+    for index, node in enumerate(nodes):
+        dst, src = np.where(partners[index] == NO_NODE, node, partners[index]).tolist()
+        row = pl.DataFrame([(src, dst, 1.0, times[index])], transfers.schema, orient="row")
+        appended = TransferSampler(
+            build_graph(accounts, pl.concat([transfers, row])), sampler.scale
+        )
+        expected = appended.sample_transfers(nodes[[index]], 0)
+        for side in range(2):
+            own, other = (
+                slice(*actual.offsets[index : index + 2, side]),
+                slice(*expected.offsets[:, side]),
+            )
+            assert actual.codes[own].tolist() == expected.codes[other].tolist()
+            assert actual.partners[own].tolist() == expected.partners[other].tolist()
