@@ -2,6 +2,7 @@
 
 import argparse
 import tempfile
+from functools import partial
 from pathlib import Path
 
 from benchmarks.bank_scale.processes import limit_cores, limit_memory, print_result, run_measured
@@ -19,6 +20,7 @@ def main() -> None:
     parser.add_argument(
         "--memory-gib", type=float, help="occupy all other memory; only for an idle machine"
     )
+    parser.add_argument("--round-interval", type=float, default=10.0, help="day: seconds")
     arguments = parser.parse_args()
     if arguments.quick:
         arguments.accounts, arguments.parts = 400_000, 8
@@ -34,7 +36,11 @@ def main() -> None:
         if not feed.dataset.directory.exists():
             run_measured("-m", "fedspectra.simulation.prepare")
             feed.dataset.write_window(thread_count=16)
-        suites = {"day": measure_day, "peer": compare_with_peer, "serving": measure_serving}
+        suites = {
+            "day": partial(measure_day, round_interval=arguments.round_interval),
+            "peer": compare_with_peer,
+            "serving": measure_serving,
+        }
         with limit_memory(arguments.memory_gib):
             print_result(suites[arguments.suite](feed, arguments.parts))
 

@@ -12,21 +12,21 @@ import polars as pl
 from benchmarks.bank_scale.cluster import run_cluster
 from benchmarks.live_scores.feed import PartFeed
 from benchmarks.live_scores.roofline import compute_roofline
-from benchmarks.live_scores.running_bank import CLIENT_SETTINGS, RunningBank, run_bank
+from benchmarks.live_scores.running_bank import CLIENT_SETTINGS, RunningBank, get_position, run_bank
 from fedspectra.client.scoring.directory import SHARD_COUNT
 
-_ROUND_INTERVAL = 10.0
+_PEAK_ROW_COUNT = 2_400_000
 _PAUSE_SECONDS = 1.0
 """From the publication of one part's scores to the next part."""
 _HEALTHY_PART_COUNT = 2
 _PREDICT_PART_INDEX = 30
 
 
-def measure_day(feed: PartFeed, part_count: int) -> dict:
+def measure_day(feed: PartFeed, part_count: int, round_interval: float = 10.0) -> dict:
     """Deliver `part_count` more parts, and return the figures of all parts so far."""
     first_index, launched_at = feed.count_delivered_parts(), time.monotonic()
     with (
-        run_cluster(feed.dataset, CLIENT_SETTINGS, _ROUND_INTERVAL) as config_path,
+        run_cluster(feed.dataset, CLIENT_SETTINGS, round_interval) as config_path,
         run_bank(feed, config_path) as bank,
         ThreadPoolExecutor(1) as pool,
     ):
@@ -34,6 +34,10 @@ def measure_day(feed: PartFeed, part_count: int) -> dict:
         bank.wait_until(lambda: len(bank.read_durations().filter(is_new_round)))
         if part_count == 0:
             return {"peak_anonymous_gib": bank.peak_anonymous_gib}
+        started_at, stop = time.monotonic(), _read_position(bank) + SHARD_COUNT
+        bank.wait_until(lambda: _read_position(bank) >= stop)
+        pass_seconds = time.monotonic() - started_at
+        bank.record_duration("pass", started_at, pass_seconds)
         started_at, start_position, prediction = time.monotonic(), _read_position(bank), None
         for index in range(first_index, first_index + part_count):
             time.sleep(_PAUSE_SECONDS)
@@ -46,7 +50,11 @@ def measure_day(feed: PartFeed, part_count: int) -> dict:
             prediction.result()
         difference = bank.compare_with_predict(scores)
         bank.time_command("explain", "explain", "--", scores.top_k(1, by="score")["account_id"][0])
+        bank.time_correction()
+        time.sleep(round_interval)
+        bank.time_part("peak_part", row_count=_PEAK_ROW_COUNT)
     return {
+        "pass_seconds_without_parts": pass_seconds,
         "count_median_p99_max_s": _summarize_durations(bank.read_durations()),
         "pass_minutes": SHARD_COUNT / shard_rate / 60 if shard_rate else None,
         "difference_from_predict": difference,
@@ -56,7 +64,7 @@ def measure_day(feed: PartFeed, part_count: int) -> dict:
 
 
 def _read_position(bank: RunningBank) -> int:
-    return int(max(bank.list_score_files()).removesuffix(".parquet").rpartition("-")[2])
+    return get_position(max(bank.list_score_files()))
 
 
 def _summarize_durations(durations: pl.DataFrame) -> dict[str, list[float]]:

@@ -29,20 +29,35 @@ class PartFeed:
         """Return the number of parts since the initial window. Each has expired another."""
         return int(min(path.stem for path in self._directory.glob("part-*")).removeprefix("part-"))
 
-    def create_part(self, index: int) -> pl.DataFrame:
+    def create_part(self, index: int, row_count: int = PART_ROW_COUNT) -> pl.DataFrame:
         """Return the rows of part `index` after the initial window."""
         start = self.dataset.transfer_count + index * PART_ROW_COUNT
-        return self.dataset.create_transfers(start, start + PART_ROW_COUNT)
+        return self.dataset.create_transfers(start, start + row_count)
 
-    def deliver_part(self, *, has_duplicates: bool) -> tuple[pl.Series, float]:
+    def deliver_part(
+        self, *, has_duplicates: bool = False, row_count: int = PART_ROW_COUNT
+    ) -> tuple[pl.Series, float]:
         """Slide the window. Return the new part's accounts and the monotonic time of its rename."""
         index = self.count_delivered_parts()
-        rows = self.create_part(index)
+        rows = self.create_part(index, row_count)
         if has_duplicates:
             rows = CASES["duplicate"].corrupt_rows(rows, np.random.default_rng(index))
-        account_ids = pl.concat([rows["src"], rows.filter(dst_bank=OWN_BANK_CODE)["dst"]]).unique()
+        account_ids = _list_accounts(rows)
         rows.write_parquet(temporary_path := self._directory / ".next")
         number = -(-self.dataset.transfer_count // PART_ROW_COUNT) + index
         (self._directory / f"part-{index:05}.parquet").unlink()
         temporary_path.rename(self._directory / f"part-{number:05}.parquet")
         return account_ids, time.monotonic()
+
+    def correct_part(self) -> tuple[pl.Series, float]:
+        """Double the amounts of the part of an hour ago. Return the same as `deliver_part`."""
+        path = sorted(self._directory.glob("part-*"))[-12]
+        rows = pl.read_parquet(path).with_columns(2 * pl.col("amount"))
+        account_ids = _list_accounts(rows)
+        rows.write_parquet(temporary_path := self._directory / ".next")
+        temporary_path.rename(path)
+        return account_ids, time.monotonic()
+
+
+def _list_accounts(rows: pl.DataFrame) -> pl.Series:
+    return pl.concat([rows["src"], rows.filter(dst_bank=OWN_BANK_CODE)["dst"]]).unique()

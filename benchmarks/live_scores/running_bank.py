@@ -6,10 +6,9 @@ import subprocess
 import sys
 import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
-import numpy as np
 import polars as pl
 
 from benchmarks.bank_scale.processes import read_anonymous_gib
@@ -17,6 +16,11 @@ from benchmarks.live_scores.feed import PartFeed
 
 CLIENT_SETTINGS = 'output.scores = "scores"'
 _TIMEOUT = 600
+
+
+def get_position(name: str) -> int:
+    """Return the position of the pass in the `name` of a score file."""
+    return int(name.removesuffix(".parquet").rpartition("-")[2])
 
 
 class RunningBank:
@@ -40,18 +44,35 @@ class RunningBank:
     def list_score_files(self) -> set[str]:
         return {name for name in os.listdir(self._scores_directory) if name.endswith(".parquet")}  # noqa: PTH208
 
-    def time_part(self, stage: str, *, has_duplicates: bool = False) -> pl.DataFrame:
-        """Deliver a part, and return the first new file that scores exactly its accounts."""
-        known_names = self.list_score_files()
-        account_ids, renamed_at = self._feed.deliver_part(has_duplicates=has_duplicates)
-        while True:
+    def time_part(self, stage: str, **options: int) -> pl.DataFrame:
+        """Call `PartFeed.deliver_part(**options)`, and return the new scores of its accounts."""
+        return self._wait_for_scores(
+            stage, self.list_score_files(), *self._feed.deliver_part(**options)
+        )
+
+    def time_correction(self) -> None:
+        self._wait_for_scores("corrected_part", self.list_score_files(), *self._feed.correct_part())
+
+    def _wait_for_scores(
+        self, stage: str, known_names: set[str], account_ids: pl.Series, renamed_at: float
+    ) -> pl.DataFrame:
+        """Return the scores of `account_ids` once new files, other than a pass's, have them all."""
+        frames, position = [], get_position(max(known_names))
+        while len(account_ids):
             self.wait_until(lambda: self.list_score_files() - known_names)
-            seconds = time.monotonic() - renamed_at
             known_names.add(name := min(self.list_score_files() - known_names))
-            scores = pl.read_parquet(self._scores_directory / name)
-            if scores["account_id"].sort().equals(account_ids.sort()):
-                self.record_duration(stage, renamed_at, seconds)
-                return scores
+            if get_position(name) == position:
+                # The rename sets the change time, so reading the earlier files does not count.
+                age = time.time() - (path := self._scores_directory / name).stat().st_ctime
+                seconds = time.monotonic() - age - renamed_at
+                frame = pl.read_parquet(path).filter(
+                    pl.col("account_id").is_in(account_ids.implode())
+                )
+                account_ids = account_ids.filter(~account_ids.is_in(frame["account_id"].implode()))
+                frames.append(frame)
+            position = get_position(name)
+        self.record_duration(stage, renamed_at, seconds)
+        return pl.concat(frames).unique("account_id", keep="last", maintain_order=True)
 
     def time_command(self, stage: str, command: str, *arguments: object) -> None:
         """Run `fedspectra COMMAND` on the bank's TOML file."""
@@ -61,13 +82,23 @@ class RunningBank:
         self.record_duration(stage, started_at, time.monotonic() - started_at)
 
     def compare_with_predict(self, scores: pl.DataFrame) -> float:
-        """Return the largest relative difference of some of `scores` from those of `predict`."""
+        """Return the largest relative difference of some of `scores` from those of `predict`.
+
+        A repair may change the graph meanwhile, so later live scores of their version replace them.
+        """
         scores, output_path = scores.sample(2000, seed=0), self.directory / "chosen.parquet"
         ids_path = self.directory / "chosen.txt"
         scores.select("account_id").write_csv(ids_path, include_header=False)
         options = ("--version", scores["model_version"][0], "--accounts-file", ids_path)
         self.time_command("predict_chosen", "predict", "--output", output_path, *options)
-        return float(np.abs(pl.read_parquet(output_path)["score"] / scores["score"] - 1).max())
+        expected, frames = pl.read_parquet(output_path), [scores]
+        for name in self.list_score_files():
+            with suppress(FileNotFoundError):
+                frame = pl.read_parquet((self._scores_directory / name).read_bytes())
+                frames.append(frame.join(expected, ["account_id", "model_version"], "semi"))
+        latest = pl.concat(frames).sort("scored_at").unique("account_id", keep="last")
+        pairs = latest.join(expected, "account_id")
+        return (pairs["score_right"] / pairs["score"] - 1).abs().max()
 
     def record_duration(self, stage: str, started_at: float, seconds: float) -> None:
         print(f"{stage}: {seconds:.2f} s", file=sys.stderr)

@@ -1,7 +1,7 @@
 """Samples the transfers of a batch of nodes, and merges them into one edge per partner."""
 
 from functools import cached_property
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -10,7 +10,7 @@ from fedspectra.arrays import Float32Array, Float64Array, UInt32Array, UInt64Arr
 from fedspectra.graph.index.adjacency import AdjacencyTables
 from fedspectra.graph.index.newest import find_newest
 from fedspectra.graph.index.selection import find_ranges, find_rows, sum_ranges
-from fedspectra.graph.transfers import Direction, Neighborhoods
+from fedspectra.graph.transfers import Column, Direction, Neighborhoods
 from fedspectra.graph.version import Graph
 from fedspectra.kernels.compilation import compile_inline_kernel, compile_kernel, view_read_only
 from fedspectra.kernels.gather import gather_rows
@@ -104,15 +104,15 @@ class TransferSampler:
     def tables(self) -> TransferTables:
         """The argument of `sample_nodes`, which ignores `cutoff`. Keep `graph` alive with it."""
         graph = self.graph
-        amounts, timestamps = (
-            graph.get_column_pair(name) if graph.has_column(name) else (empty, empty)
-            for name, empty in zip(COLUMNS, NO_ADDITIONS[1:], strict=True)
-        )
+
+        def get_pair(name: Column, empty: NDArray[Any]) -> tuple[NDArray[Any], NDArray[Any]]:
+            return graph.get_column_pair(name) if graph.has_column(name) else (empty, empty)
+
         return TransferTables(
             (graph.get_adjacency_tables("outgoing"), graph.get_adjacency_tables("incoming")),
             (graph.get_column_pair("dst"), graph.get_column_pair("src")),
-            amounts,
-            timestamps,
+            get_pair("amount", NO_ADDITIONS.amounts),
+            get_pair("timestamp", NO_ADDITIONS.timestamps),
             view_read_only(graph.node_keys),
             TransferScale(*map(float, self.scale)),
         )
