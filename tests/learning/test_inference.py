@@ -94,13 +94,14 @@ def test_no_rows_of_a_large_bank_give_no_scores(parameters, monkeypatch):
 
 @pytest.fixture
 def predict_with_file(parameters, monkeypatch):
-    """Score a graph as a large bank does, with a temporary file in the given directory."""
-    graph = create_graph(1)
-    expected = predict_scores(graph, parameters, MODEL)
+    """Score a graph as a large bank's custom network does, with a file in the given directory."""
+    register_architecture("two_hops", TwoHopNetwork)
+    graph, model = create_graph(1), replace(MODEL, architecture="two_hops")
+    expected = predict_scores(graph, parameters, model)
     monkeypatch.setattr("fedspectra.learning.hop_states._MAX_MEMORY_TARGET_COUNT", 0)
 
     def predict_and_compare(directory):
-        predictor = Predictor(graph, parameters, MODEL, temporary_directory=directory)
+        predictor = Predictor(graph, parameters, model, temporary_directory=directory)
         scores = predictor.predict_probabilities(np.arange(graph.account_count))
         np.testing.assert_array_equal(scores, expected)
 
