@@ -26,24 +26,35 @@ others are empty. Those starts now skip to the floor. `test_unproven_starts.py` 
 **Checked** once each with the independent history check, under load: 3 replicas with repeated empty disks (150 versions, 8 of them skips), and 5 on
 etcd 3.5.30 with disk faults and restores (120 versions). Neither had a violation.
 
-**Limit.** An old majority that a restore could not reach can skip above that restore's floor. Banks of 0.4 refuse it by
-`restore_version`; those of 0.3 would not.
+**A skip above a restore's floor.** An old majority that a restore could not reach can skip above that floor, and banks of 0.3 do not
+read `restore_version`. Their requests name only a version and a digest, which the old cluster took for a number that it had skipped.
+
+| Option | Result |
+|---|---|
+| Keep the skips' numbers below the restores' | Rejected: `--version-floor` can be any number, and a second restore has the same problem |
+| Ask for the signed header of any unknown version above the cluster's own restore | Chosen. A 0.3 bank already sends it after `unknown_version`, with the field that it does not read. A harmless header costs one more request at each replica |
+
+**Are both skips needed?** By reading, yes. The first protects the version number of a round with receipts, and the second the round numbers. A skip after one
+empty disk beside a crash has the same inputs as the documented recovery that reused three numbers.
 
 ## One empty replacement of two
 
 Not changed, because it would lose confirmed versions within the promised faults. A write can be on exactly the rolled-back, the empty and
 the silent replica, and the two others cannot tell that from the harmless case. Five replicas promise to survive a rollback beside an empty
 disk and any crash. The guarantees were wrong instead: they and the waiting reason now say to start each lost replica. Demoting a silent
-voter would avoid the halt.
+voter would avoid the halt. `test_one_empty_replacement_waits_for_the_replica_with_the_only_copy` builds that state on real disks.
 
 ## What the fault tests showed afterwards
 
 - Six cases under load failed, and one seeded bug hung the checker, because the harness used version numbers as data time,
   sampled them uniformly, and enumerated them. After a skip they are near 1.8e12. It now counts versions without the skipped numbers.
 - The skip is common: the groups `restart`, `overlap`, `crash_loop` and `replicas` all reach it, some twice within a second.
-- **Open:** `replica_key-3` halted in two runs on a busy machine, and passed three on an idle one. The leader was killed with one
-  entry that no follower had (logs of 248, 220 and 247), and restarted with a new key that was never published. That is the known halt of a
-  longest log that cannot run etcd. Letting that key read statuses would not help, because etcd refuses it too, on purpose. The test is unchanged.
-- A review by reading found the checker as strict as before. Left to fix: a skip satisfies `wait_for_commits` without an aggregation; sampled
-  reads after a skip include numbers that do not exist; and banks can briefly disagree on `count_versions`. The prompt checkpoint after a new
-  configuration narrows its race and does not close it: a configuration from a peer can precede its audit record.
+- `replica_key-3` halted in two runs on a busy machine. The leader was killed with one entry that no follower had (logs of 248, 220 and
+  247), and restarted with a new key that was never published. Letting that key read statuses would not help, because etcd refuses it too, on purpose.
+  Starting the other two loses a write if one was rolled back. A kit with the unpublished configuration could spread two configurations with one number.
+  So the command now stages the kit, and moves it into place after the publication. A kill in between leaves a revoked replica without a kit and
+  perhaps no quorum, so the repetition also accepts the signed configuration of any one replica as proof.
+- A review found the harness too lenient after a skip. `wait_for_commits` now counts only rounds, sampled reads use only versions whose
+  header was served, and the first bank with a base version fixes its `count_versions`.
+- **Open:** the prompt checkpoint after a new configuration narrows its race and does not close it. A configuration from a peer can precede its audit
+  record, which the next save then includes, within about a second.

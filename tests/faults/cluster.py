@@ -176,12 +176,13 @@ class Cluster:
         )
 
     async def wait_for_commits(self, count: int = 2) -> None:
-        """Wait for `count` versions after one that is the latest during this call."""
+        """Wait for `count` rounds after a version that is the latest during this call."""
         self.observer.latest_version = -1
         await self.wait_until("a replica answers", lambda: self.observer.latest_version >= 0)
-        version = self.observer.latest_version + count
+        version = self.observer.latest_version
         await self.wait_until(
-            f"version {version} commits", lambda: self.observer.latest_version >= version
+            f"{count} rounds commit after version {version}",
+            lambda: self.observer.count_commits(version) >= count,
         )
 
     async def wait_for_contributions(self) -> None:

@@ -23,8 +23,8 @@ TIMEOUT = 120.0
 POLL_INTERVAL = 0.05
 OBSERVATION_INTERVAL = 0.2
 FINAL_READ_CONCURRENCY = 8
-MAX_SAMPLED_GAP = 100
-"""Bounds the numbers sampled from one jump, so that reads after a floor find real versions."""
+MAX_ANCESTOR_COUNT = 100
+"""Bounds the headers that one observation reads."""
 
 
 async def wait_until(description: str, condition: Callable[[], Awaitable | object]):
@@ -78,8 +78,18 @@ class Observer(DirectClient):
     """An operator who reads the latest version and random older ones from every replica."""
 
     latest_version = 0
-    seen_versions: tuple[int, ...] = (0,)
-    """The numbers up to `latest_version`, without most of those that a floor has skipped."""
+
+    def __init__(self, kit_directory: Path, history: HistoryWriter) -> None:
+        super().__init__(kit_directory, history)
+        self.origins = {0: "initial"}
+        """The origin of each version whose header a replica has served."""
+
+    def count_commits(self, version: int) -> int:
+        """Return how many rounds were seen to commit after `version`, up to `latest_version`."""
+        return sum(
+            version < each <= self.latest_version and origin == "training"
+            for each, origin in self.origins.items()
+        )
 
     async def read_json(self, replica: str, path: str) -> dict:
         return json.loads((await self.request(replica, path)).body)
@@ -136,16 +146,25 @@ class Observer(DirectClient):
             if state_digests[version] and not state_digests[parent]:
                 await self.request(replicas[0], f"/v1/blobs/{state_digests[version]}")
 
+    async def _record_origins(self, replica: str, header: dict) -> None:
+        """Record `header`, and its ancestors with consecutive numbers up to a recorded one."""
+        for _ in range(MAX_ANCESTOR_COUNT):
+            self.origins[version := header["version"]] = header["origin"]
+            if header["origin"] in ("initial", "restore") or version - 1 in self.origins:
+                return
+            response = await self.try_request(replica, f"/v1/versions/{version - 1}/header")
+            if not response or response.status != 200:
+                return
+            header = json.loads(response.body)
+
     async def _observe_replica(self, replica: str) -> None:
         while True:
             if response := await self.try_request(replica, "/v1/versions/latest/header"):
-                self.latest_version = max(self.latest_version, json.loads(response.body)["version"])
-                first = max(self.seen_versions[-1], self.latest_version - MAX_SAMPLED_GAP) + 1
-                self.seen_versions += tuple(range(first, self.latest_version + 1))
+                header = json.loads(response.body)
+                self.latest_version = max(self.latest_version, header["version"])
+                await self._record_origins(replica, header)
                 # The version after the latest must not be served before it has committed.
-                version = random.choice(
-                    [self.latest_version + 1, random.choice(self.seen_versions)]
-                )
+                version = random.choice([self.latest_version + 1, random.choice([*self.origins])])
                 part = random.choice(["manifest", "model"])
                 await self.try_request(replica, f"/v1/versions/{version}/{part}")
             await asyncio.sleep(OBSERVATION_INTERVAL)

@@ -1,6 +1,7 @@
 """What a bank on a stream adds to a synthetic update. Each version brings one slot of data."""
 
 import dataclasses
+import fcntl
 from pathlib import Path
 from random import Random
 
@@ -32,15 +33,19 @@ MIN_CLOCK_FLOOR = 10**12
 def count_versions(directory: Path, version: int) -> int:
     """Return `version` without the numbers that were skipped to a floor from the clock.
 
-    Every bank records its base versions in `directory`, so that all count the same ones.
+    The first bank with that base version records the result in `directory`, so it never changes.
     """
     directory.mkdir(exist_ok=True)
-    (directory / str(version)).touch()
     if version < MIN_CLOCK_FLOOR:
+        (directory / f"{version}-{version}").touch()
         return version
-    versions = [int(path.name) for path in directory.iterdir()]
-    last_unskipped = max((each for each in versions if each < MIN_CLOCK_FLOOR), default=0)
-    return last_unskipped + sum(MIN_CLOCK_FLOOR <= each <= version for each in versions)
+    with (directory / "lock").open("w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        counts = dict(map(int, path.name.split("-")) for path in directory.glob("*-*"))
+        previous_count = max((counts[each] for each in counts if each < version), default=0)
+        count = min([previous_count + 1, *(counts[each] for each in counts if each > version)])
+        (directory / f"{version}-{counts.setdefault(version, count)}").touch()
+        return counts[version]
 
 
 def add_stream_report(update: Update, client: str, base: ModelVersion, step: int) -> Update:

@@ -54,6 +54,45 @@ async def test_rolling_upgrade_keeps_the_promises_through_a_kill_in_the_migratio
         assert await cluster.check_promises() == []
 
 
+async def test_stream_incident_stays_open_in_a_live_upgrade_with_banks_of_both_releases(
+    tmp_path, release_tree
+):
+    def find_entry(manifest):
+        return next((e for e in manifest["contributors"] if e["client_id"] == "bank-0003"), None)
+
+    async with run_released_cluster(tmp_path, release_tree) as cluster:
+
+        async def has_flag(is_flagged):
+            entry = find_entry(await read_latest_manifest(cluster))
+            return entry and entry["flagged"] == is_flagged
+
+        await start_released_load(cluster, release_tree, is_stream=True)
+        *upgraded, last = cluster.replicas
+        for replica in upgraded:
+            await restart_process(replica)
+            await cluster.wait_until_ready(replica)
+        await cluster.wait_until("no incident is open", lambda: has_flag(False))
+        await cluster.wait_until("an incident opens", lambda: has_flag(True))
+        first_version = await cluster.observer.read_latest_version(last.name)
+        await restart_process(last)
+        await cluster.wait_until_ready(last)
+        await restart_process(cluster.loads[0])
+        await cluster.wait_for_commits(3)
+        await cluster.wait_for_contributions()
+
+        earlier_entries, later_entries = [], []
+        last_version = await cluster.observer.read_latest_version(last.name)
+        for version in range(max(first_version - 16, 1), last_version + 1):
+            path = f"/v1/versions/{version}/manifest"
+            manifest = await cluster.observer.read_json(last.name, path)
+            if entry := find_entry(manifest):
+                is_later = manifest["weighting_rules"] == WEIGHTING_RULES
+                (later_entries if is_later else earlier_entries).append(entry)
+        assert earlier_entries[-1]["flagged"] and later_entries[0]["flagged"]
+        await verify_cluster(cluster)
+        assert await cluster.check_promises() == []
+
+
 async def test_released_backup_restores_with_every_version(tmp_path, release, release_tree):
     async with run_released_cluster(tmp_path, release_tree) as cluster:
         await start_released_load(cluster, release_tree)

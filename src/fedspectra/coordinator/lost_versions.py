@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import time
+from collections import deque
 
 import msgspec
 
@@ -18,10 +19,13 @@ from fedspectra.coordinator.storage.chain import VersionChain
 from fedspectra.coordinator.storage.metadata import MetadataStore
 from fedspectra.coordinator.storage.proofs import read_proof_contents, save_proof
 from fedspectra.coordinator.storage.replication import ReplicatedStore
+from fedspectra.protocol.base import Digest
 from fedspectra.protocol.operator import AuditRecord
 from fedspectra.protocol.status import LOSS_REASON
 
 logger = logging.getLogger(__name__)
+
+_MAX_SKIPPED_HEADER_COUNT = 1024
 
 
 class LossHandler:
@@ -43,6 +47,8 @@ class LossHandler:
         self._store = store
         self._chain = chain
         self._saved_headers: set[bytes] = set()
+        self._skipped_headers: deque[tuple[int, Digest]] = deque(maxlen=_MAX_SKIPPED_HEADER_COUNT)
+        """The version and the digest of recently seen headers that a floor accounts for."""
 
     @property
     def is_blocking(self) -> bool:
@@ -77,9 +83,14 @@ class LossHandler:
         latest_version = chain.versions[-1]
         if (digest := chain.find_header_digest(seen.version)) == seen.digest:
             return False
+        if (seen.version, seen.digest) in self._skipped_headers:
+            return False
         # The headers after a restore by an earlier release have no `restore_version`.
         floor = await read_version_floor(self._gateway)
-        return not is_accounted_for(seen, digest, latest_version, 0 if floor is None else floor + 1)
+        if not is_accounted_for(seen, digest, latest_version, 0 if floor is None else floor + 1):
+            return True
+        self._skipped_headers.append((seen.version, seen.digest))
+        return False
 
     async def record_proof(self, header_content: bytes) -> None:
         """Stop the commits of every replica, because the header `header_content` `is_lost`."""

@@ -6,6 +6,7 @@ The operator's kit records a replacement until it is confirmed, so a repetition 
 the interrupted one took effect.
 """
 
+import asyncio
 import contextlib
 import shutil
 import time
@@ -40,11 +41,14 @@ from fedspectra.protocol.base import Digest
 from fedspectra.protocol.configuration import CONFIGURATION_FILE, Configuration
 from fedspectra.protocol.errors import FedspectraError, InputError, UnavailableError
 from fedspectra.protocol.keys import KeySet
-from fedspectra.protocol.kit import Kit, read_kit
+from fedspectra.protocol.kit import KIT_FILE, Kit, read_kit
 from fedspectra.system.files import create_directory, write_atomically
 
 _REPETITION_TIMEOUT = 3600.0
 """Seconds after an unconfirmed replacement from which a call may be the response to a new leak."""
+_STAGING_DIRECTORY = ".unpublished"
+"""In the output directory: holds a replica's kit until its key is published."""
+_SEARCH_INTERVAL = 3.0
 
 
 class OperatorKey(NamedTuple):
@@ -89,7 +93,71 @@ async def replace_replica_key(
     Return that key's digest. The previous key can read the signing key, so that is replaced too,
     unless `keep_signing_key` is true. Unless `force` is true, raise `InputError` if the commits
     would stop without that replica.
+
+    The kit appears only once its key is published: the peers would refuse a replica that started
+    with it earlier, and may need that replica for a quorum. So the repetition of a call that was
+    interrupted after the publication needs no quorum.
     """
+    public_key = read_request(request_path)
+    staging_directory = output_directory / _STAGING_DIRECTORY
+    key_digest = compute_key_digest(public_key)
+    is_repetition = _has_kit(staging_directory, key_digest)
+    publication = _publish_replica_key(
+        operator,
+        name,
+        request_path,
+        output_directory,
+        keep_signing_key=keep_signing_key,
+        force=force,
+    )
+    tasks = [asyncio.create_task(publication)]
+    if is_repetition:
+        search = _wait_for_replica_key(operator, name, encode_public_key(public_key))
+        tasks.append(asyncio.create_task(search))
+    try:
+        await next(asyncio.as_completed(tasks))
+    finally:
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)
+    content = msgspec.json.encode(operator.configuration.signed)
+    write_public_file(staging_directory / CONFIGURATION_FILE, content)
+    for path in sorted(staging_directory.glob("[!.]*"), key=lambda each: each.name == KIT_FILE):
+        write_public_file(output_directory / path.name, path.read_bytes())
+    (staging_directory / KIT_FILE).unlink()
+    shutil.rmtree(staging_directory)
+    return key_digest
+
+
+def _has_kit(directory: Path, key_digest: Digest) -> bool:
+    """Return whether `directory` holds a kit for the key with `key_digest`."""
+    path = directory / layout.CERTIFICATE
+    has_files = path.exists() and (directory / KIT_FILE).exists()
+    return has_files and get_identity(read_certificate(path)).key_digest == key_digest
+
+
+async def _wait_for_replica_key(operator: OperatorClient, name: str, public_key: bytes) -> None:
+    """Return once any replica serves a configuration in which `name` has the PEM `public_key`."""
+    store = operator.configuration
+    while True:
+        await asyncio.sleep(_SEARCH_INTERVAL)
+        await store.search_record()
+        if store.current.keys.replica_keys.get(name) == public_key:
+            with contextlib.suppress(OSError):  # The operator's kit may be read-only.
+                store.write_file()
+            return
+
+
+async def _publish_replica_key(
+    operator: OperatorClient,
+    name: str,
+    request_path: Path,
+    output_directory: Path,
+    *,
+    keep_signing_key: bool,
+    force: bool,
+) -> None:
+    """Stage the kit of `replace_replica_key` in `output_directory`, and then publish its key."""
     configuration = await _get_stable_configuration(operator)
     names = configuration.names
     if name not in names:
@@ -113,15 +181,14 @@ async def replace_replica_key(
     if not (is_published or force):
         await apply_readiness_rule(operator, partial(check_key_replacement, names, name))
     kit = Kit(role="replica", name=name, replicas=configuration.replicas)
-    keys = await write_replica_kit(operator, keys, kit, request_path, output_directory)
+    keys = await write_replica_kit(
+        operator, keys, kit, request_path, output_directory, _STAGING_DIRECTORY
+    )
     if not is_published:
         if not keep_signing_key:
             keys, signing_detail = _add_signing_key(keys, keys.replica_keys.values())
             detail += f", {signing_detail}"
         await _publish_keys(operator, configuration, keys, subject, detail)
-    content = msgspec.json.encode(operator.configuration.signed)
-    write_public_file(output_directory / CONFIGURATION_FILE, content)
-    return key_digest
 
 
 async def replace_operator_key(kit_directory: Path, timeout: float | None) -> OperatorKey:

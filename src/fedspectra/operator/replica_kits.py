@@ -23,12 +23,18 @@ logger = logging.getLogger(__name__)
 
 
 async def write_replica_kit(
-    operator: OperatorClient, keys: KeySet, kit: Kit, request_path: Path, output_directory: Path
+    operator: OperatorClient,
+    keys: KeySet,
+    kit: Kit,
+    request_path: Path,
+    output_directory: Path,
+    subdirectory: str = "",
 ) -> KeySet:
     """Write every file of the replica's `kit` but its private key, which made the request.
 
     Return `keys` with the requested key added. Only once they are published is the kit admitted,
-    and can that key decrypt the signing key. No written file is secret.
+    and can that key decrypt the signing key. No written file is secret. All are written to
+    `subdirectory` of `output_directory`.
     """
     public_key = read_request(request_path)
     key_digest, encoded_key = compute_key_digest(public_key), encode_public_key(public_key)
@@ -69,6 +75,7 @@ async def write_replica_kit(
         needs_pinned_key=bool(keys.replica_keys) or (kit.name, encoded_key) not in named_keys,
     )
     files = await operator.fetch_replica_files(encode_certificate(certificate))
+    output_directory /= subdirectory
     create_directory(output_directory)
     write_public_file(output_directory / layout.GENESIS, files.genesis)
     write_public_files(output_directory, kit, certificate, operator.kit_directory)

@@ -171,6 +171,24 @@ async def test_empty_replacement_ends_the_halt_of_a_restart_beside_lost_replicas
         await assert_recovered(cluster, header_digest)
 
 
+async def test_one_empty_replacement_waits_for_the_replica_with_the_only_copy(tmp_path):
+    """Version 1 is on replicas 0, 3 and 4. The first is rolled back, and the second is emptied."""
+    async with run_cluster(tmp_path, {"a": 1}, 5) as cluster:
+        await cluster.stop_replicas(0)
+        ignore = shutil.ignore_patterns("*sock*")
+        shutil.copytree(cluster.get_data_directory(0), tmp_path / "copy", ignore=ignore)
+        await cluster.start_replicas(0)
+        await cluster.stop_replicas(1, 2)
+        header_digest = await commit_everywhere(cluster)
+        await stop_cluster(cluster, 0, 3)
+        (tmp_path / "copy").rename(cluster.get_data_directory(0))
+        await launch_replicas(cluster, 0, 1, 2, 3)
+        await asyncio.sleep(HALT_SECONDS)
+        assert not any(replica.member.has_leader for replica in cluster.replicas.values())
+        await launch_replicas(cluster, 4)
+        await assert_recovered(cluster, header_digest)
+
+
 async def test_returning_replica_ends_the_halt_of_a_restart_beside_it(tmp_path):
     async with run_cluster(tmp_path, {"a": 1}, 3) as cluster:
         await cluster.stop_replicas(2)
@@ -330,8 +348,9 @@ async def test_halt_of_a_longest_log_without_etcd_ends_without_loss(
         await assert_recovered(cluster, header_digest)
 
 
-async def test_restore_ends_the_halt_after_a_proof_of_a_lost_version(tmp_path):
-    async with run_cluster(tmp_path, {"a": 1}) as cluster:
+@pytest.mark.parametrize("replica_count", [1, 3, 5])
+async def test_restore_ends_the_halt_after_a_proof_of_a_lost_version(tmp_path, replica_count):
+    async with run_cluster(tmp_path, {"a": 1}, replica_count) as cluster:
         header_digest = await commit_everywhere(cluster)
         await back_up(cluster)
         for version in (1, 2):
@@ -339,7 +358,7 @@ async def test_restore_ends_the_halt_after_a_proof_of_a_lost_version(tmp_path):
         known = {KNOWN_VERSION_HEADER: f"3 {cluster.replicas[0].state.head.header_digest}"}
         async with open_operator(cluster) as operator:
             proof = msgspec.json.encode(await operator.get_signed_header(3))
-        await stop_cluster(cluster, 0)
+        await stop_cluster(cluster, *range(replica_count))
         await restore_cluster(cluster, 1, "backup")
         reply = await cluster.request_replica(0, "a", "POST", "/v1/proofs", proof)
         assert b"holds a signed header of version 3" in reply.body

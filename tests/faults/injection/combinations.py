@@ -32,7 +32,7 @@ async def roll_back_model(cluster: Cluster, random: Random) -> None:
 
     async def choose_version() -> list[int]:
         """Return a random version, or nothing if a restore has skipped its number."""
-        version = random.choice(cluster.observer.seen_versions)
+        version = random.choice([*cluster.observer.origins])
         path = f"/v1/versions/{version}/header"
         response = await cluster.observer.request(cluster.replicas[0].name, path)
         return [version] * (response.status == 200)

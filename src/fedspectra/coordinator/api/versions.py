@@ -181,7 +181,7 @@ async def check_known_version(replica: Replica, request: Request) -> None:
         return
     if not (match := _KNOWN_VERSION_PATTERN.fullmatch(value)):
         raise ProtocolError(f"{KNOWN_VERSION_HEADER} is {value!r}; use '<version> <header digest>'")
-    if await replica.losses.is_lost(SeenHeader(int(match[1]), match[2])):
+    if await replica.losses.is_lost(SeenHeader.from_digest(int(match[1]), match[2])):
         raise RejectedError(
             "unknown_version",
             f"this cluster has no version {match[1]} with header digest {match[2]}. "

@@ -16,7 +16,12 @@ class SeenHeader(NamedTuple):
     version: int
     digest: Digest
     restore_version: int = 0
-    """The field of `VersionHeader`, or 0 if the header lacks it or only its digest is known."""
+    """The field of `VersionHeader`, or 0 if the header lacks it."""
+
+    @classmethod
+    def from_digest(cls, version: int, digest: Digest) -> "SeenHeader":
+        """Return the identity of an unread header, with the highest possible `restore_version`."""
+        return cls(version, digest, version)
 
     @classmethod
     def from_content(cls, content: bytes) -> "SeenHeader":
