@@ -52,7 +52,7 @@ class PartFeed:
     def correct_part(self) -> tuple[pl.Series, float]:
         """Double the amounts of the part of an hour ago. Return the same as `deliver_part`."""
         path = sorted(self._directory.glob("part-*"))[-12]
-        rows = pl.read_parquet(path).with_columns(2 * pl.col("amount"))
+        rows = pl.read_parquet(path).with_columns(pl.col("amount") * 2)
         account_ids = _list_accounts(rows)
         rows.write_parquet(temporary_path := self._directory / ".next")
         temporary_path.rename(path)
