@@ -25,11 +25,20 @@ def open_source(location: Path | Url, options: TableOptions) -> Source:
 
         return ObjectSource(location, options)
     if location.scheme in ("postgresql", "postgres"):
-        if not importlib.util.find_spec("psycopg"):
-            raise InputError(f"{location}: install the extra fedspectra[postgresql] to read it.")
+        _require_extra(location, "postgresql", "psycopg")
         from fedspectra.tables.sources.postgresql import PostgresSource
 
         return PostgresSource(location)
+    if location.scheme == "kafka":
+        _require_extra(location, "kafka", "confluent_kafka")
+        from fedspectra.tables.sources.kafka import KafkaSource
+
+        return KafkaSource(location, options)
+    if location.scheme == "iceberg":
+        _require_extra(location, "iceberg", "pyiceberg")
+        from fedspectra.tables.sources.iceberg import IcebergSource
+
+        return IcebergSource(location)
     raise InputError(
         f"{location}: a table cannot be read from {location.scheme}://. Mount the storage (with "
         "gcsfuse, blobfuse2 or rclone) and use that path, or export the table to files."
@@ -63,7 +72,15 @@ def list_parts(location: Location, options: TableOptions | None = None) -> list[
     return [*list_location(location, options or TableOptions()).parts]
 
 
+def _require_extra(location: Url, extra: str, module: str) -> None:
+    if not importlib.util.find_spec(module):
+        raise InputError(f"{location}: install the extra fedspectra[{extra}] to read it.")
+
+
 def _create_empty_error(location: Path | Url, listing: Listing) -> InputError:
+    if isinstance(location, Url) and location.scheme in ("kafka", "iceberg"):
+        reasons = "".join(f" {name}: {reason}." for name, reason in listing.skipped)
+        return InputError(f"{location}: the source has no rows yet.{reasons}")
     message = f"{location}: the directory has no part files. Add a Parquet or CSV file"
     if listing.skipped:
         name, reason = listing.skipped[0]

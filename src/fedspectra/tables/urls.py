@@ -7,6 +7,7 @@ from urllib.parse import unquote
 import msgspec
 
 _URL = re.compile(r"(?:jdbc:)?([a-z][a-z0-9+]+)://(.*)", re.IGNORECASE | re.DOTALL)
+_SECRET_NAME = re.compile("password|secret|token|credential|key|jaas|auth", re.IGNORECASE)
 
 
 class Url(msgspec.Struct, frozen=True):
@@ -16,7 +17,7 @@ class Url(msgspec.Struct, frozen=True):
     remainder: str
     """What follows "://"."""
     spool_directory: Path | None = None
-    """Where a database's rows are kept as parts. None keeps them until the process exits."""
+    """Where a database's or topic's rows are kept as parts. None is a temporary directory."""
 
     def __str__(self) -> str:
         # An unescaped password can have any delimiter, also in the query.
@@ -33,6 +34,18 @@ class Url(msgspec.Struct, frozen=True):
         address, _, query = self.remainder.partition("?")
         pairs = (parameter.partition("=") for parameter in query.split("&") if parameter)
         return address, {unquote(name): unquote(value) for name, _, value in pairs}
+
+    def redact_text(self, text: str) -> str:
+        """Return a library's message `text` without the values of parameters that can be secret."""
+        for name, value in self.split_query()[1].items():
+            if value and (_SECRET_NAME.search(name) or "@" in value):
+                text = text.replace(value, "...")
+        return re.sub(r"://\S*@", "://", text)
+
+
+def normalize_file_uri(uri: str) -> str:
+    """Return the `uri` of a file in a table's log as a local path or with the scheme s3."""
+    return re.sub(r"^s3[an]:", "s3:", re.sub(r"^file:/+", "/", uri))
 
 
 def parse_url(text: str, spool_directory: Path | None = None) -> Url | None:

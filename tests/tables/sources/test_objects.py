@@ -8,7 +8,9 @@ from unittest.mock import Mock
 import polars as pl
 import pytest
 from deltalake import DeltaTable, write_deltalake
+from msgspec.structs import replace
 from pyarrow import fs
+from pyiceberg.catalog import load_catalog
 
 from fedspectra.client.config import load_client_config
 from fedspectra.graph.store import GraphStore
@@ -149,3 +151,70 @@ def test_copy_is_not_read_after_a_failed_comparison(bank, monkeypatch):
         patch.setattr(objects.ObjectPart, "_open_object", Mock(side_effect=InputError("timeout")))
         bank.ingest()
     assert bank.ingest().transfer_count == 1
+
+
+@pytest.fixture(params=["s3", "file"])
+def create_iceberg_table(server, tmp_path, request):
+    """Return a function that creates a table with the columns of `rows`, and its URL."""
+    uri = f"sqlite:///{tmp_path}/catalog.db"
+    warehouse = f"s3://bank/{uuid.uuid4()}" if request.param == "s3" else f"file://{tmp_path}"
+    properties = {"uri": uri, "s3.endpoint": os.environ["AWS_ENDPOINT_URL"]}
+    properties |= {"s3.region": "us-east-1", "s3.resolve-region": "false"}
+    query = "&".join(f"{name}={value}" for name, value in properties.items())
+
+    def create_table(name, rows):
+        table = catalog.create_table(f"fraud.{name}", rows.to_arrow().schema)
+        return table, parse_url(f"iceberg://lake/fraud.{name}?{query}")
+
+    with load_catalog("lake", warehouse=warehouse, **properties) as catalog:
+        catalog.create_namespace("fraud")
+        yield create_table
+
+
+def test_iceberg_table_has_the_rows_of_its_current_snapshot(server, tmp_path, create_iceberg_table):
+    bank, rows = Bank(server, tmp_path), pl.DataFrame({"src": [1, 2, 3, 4], "dst": 1, "x": 2.5})
+    table, url = create_iceberg_table("payments", rows)
+    bank.source = replace(bank.source, transfers=url)
+    with pytest.raises(InputError, match="no rows yet"):
+        bank.ingest()
+    for _ in range(2):
+        table.append(rows.to_arrow())
+        graph = bank.ingest()
+    assert (graph.new_row_start, graph.transfer_count) == (4, 8)
+    assert not graph.has_column("amount")
+    table.transaction().append(rows.to_arrow())  # It writes a file, and is never committed.
+    assert bank.ingest() is None
+    table.delete("src = 4")
+    with table.update_schema() as update:
+        update.rename_column("x", "amount")
+    graph = bank.ingest()
+    assert graph.transfer_count == 6
+    assert graph.has_column("amount")
+
+
+def test_latest_append_to_an_iceberg_table_gives_the_label(server, tmp_path, create_iceberg_table):
+    bank = Bank(server, tmp_path)
+    bank.write_object("transfers/1.csv", "src,dst\n1,2\n")
+    appends = [pl.DataFrame({"account_id": [1], "label": [label]}) for label in (1, 0, 1)]
+    table, url = create_iceberg_table("labels", appends[0])
+    bank.source = replace(bank.source, labels=url)
+    for rows in appends:
+        table.append(rows.to_arrow())
+        assert bank.ingest().labels[0] == rows["label"][0]
+    assert not bank.store.read_problems()
+
+
+def test_imported_iceberg_file_is_read_by_column_name(server, tmp_path, create_iceberg_table):
+    bank, rows = Bank(server, tmp_path), pl.DataFrame({"src": [1, 2], "dst": [2, 3]})
+    table, url = create_iceberg_table("payments", rows)
+    rows.write_parquet(path := tmp_path / "imported.parquet")
+    table.add_files([f"file://{path}"])
+    bank.source = replace(bank.source, transfers=url)
+    assert bank.ingest().node_count == 3
+
+
+def test_unreachable_iceberg_catalog_is_reported_without_its_token():
+    uri = f"http://127.0.0.1:{find_free_ports(1)[0]}"
+    with pytest.raises(InputError, match="cannot read the table") as raised:
+        list_parts(parse_url(f"iceberg://lake/fraud.payments?uri={uri}&token=hidden"))
+    assert "hidden" not in str(raised.value)

@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from fedspectra.protocol.errors import InputError
 from fedspectra.tables.parts import Part, Partition, Projection
 from fedspectra.tables.sources.directories import Directory, RefusedPart
+from fedspectra.tables.urls import normalize_file_uri
 
 _COMMIT_NAME = re.compile(r"\d{20}\.json")
 _REQUEST_THREAD_COUNT = 16
@@ -168,4 +169,4 @@ def _read_commit(commit: Part) -> tuple[dict[str, int], bool]:
 
 
 def _decode_path(uri: str) -> str:
-    return unquote(re.sub(r"^s3[an]:", "s3:", re.sub(r"^file:/+", "/", uri)))
+    return unquote(normalize_file_uri(uri))

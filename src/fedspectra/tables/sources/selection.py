@@ -197,5 +197,6 @@ def _refuse_undecided(part: Part, name: str) -> Part:
 def _create_layout_error(name: str) -> InputError:
     return InputError(
         f"{name}: this is an Iceberg, Hudi or Hive ACID table, whose files include deleted, "
-        "superseded or uncommitted rows. Export its current rows as Parquet or as a Delta table."
+        "superseded or uncommitted rows. Export its current rows as Parquet or as a Delta table, "
+        "or name an Iceberg table as iceberg://CATALOG/NAMESPACE.TABLE."
     )

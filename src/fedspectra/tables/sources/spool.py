@@ -4,7 +4,7 @@ import atexit
 import fcntl
 import tempfile
 from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from functools import cache
 from pathlib import Path
 from typing import Literal
@@ -27,6 +27,19 @@ class SpooledPart(msgspec.Struct, frozen=True, array_like=True):
     max_cursor: int
 
 
+class TopicState(msgspec.Struct):
+    """How far a topic has been read."""
+
+    offsets: dict[int, int] = {}
+    """The next offset of each partition."""
+    columns: list[str] = []
+    watermark: float | None = None
+    malformed_count: int = 0
+    malformed_offsets: list[str] = []
+    missed_count: int = 0
+    """The offsets that the broker deleted before they were read."""
+
+
 class SpoolRecord(msgspec.Struct):
     """What a spool has. Replacing it commits new parts together with the source's position."""
 
@@ -46,17 +59,22 @@ class SpoolRecord(msgspec.Struct):
     digest: int | None = None
     """Of all rows, if the source has no cursor."""
     updated_at: float = 0
+    topic: TopicState = msgspec.field(default_factory=TopicState)
 
 
 class Spool:
-    """The parts in `directory`. The source can rebuild it, so a damaged one starts empty."""
+    """The parts in `directory`. If it `is_damaged`, it starts empty, and `commit` deletes them."""
 
     def __init__(self, directory: Path) -> None:
-        self._directory, self.record = directory, SpoolRecord()
-        with suppress(FileNotFoundError, ValueError):
+        self.directory, self.record = directory, SpoolRecord()
+        self.is_damaged = False
+        try:
             content = (directory / _RECORD_NAME).read_bytes()
             self.record = msgspec.json.decode(content, type=SpoolRecord)
+        except (FileNotFoundError, ValueError) as error:
+            self.is_damaged = isinstance(error, ValueError)
         if not self.record.parts.keys() <= {path.name for path in directory.iterdir()}:
+            self.is_damaged = True
             self.clear_parts()
 
     def clear_parts(self, schema: str = "") -> None:
@@ -64,7 +82,12 @@ class Spool:
         self.record = SpoolRecord(schema=schema, part_count=self.record.part_count)
 
     def list_parts(self) -> list[Part]:
-        return [stat_part(f"{self._directory}/{name}") for name in self.record.parts]
+        return [stat_part(f"{self.directory}/{name}") for name in self.record.parts]
+
+    @staticmethod
+    def get_part_number(part: Part) -> int:
+        """Return the number of one of `list_parts`, which increases with each `add_part`."""
+        return int(part.relative_name.removeprefix("part-").removesuffix(".parquet"))
 
     def add_part(self, rows: pl.DataFrame, min_cursor: int = 0, max_cursor: int = 0) -> None:
         """Write a part that counts from the next `commit` on."""
@@ -73,7 +96,7 @@ class Spool:
         self.record.parts[name] = SpooledPart(min_cursor, max_cursor)
 
     def write_part(self, name: str, rows: pl.DataFrame) -> None:
-        path = self._directory / name
+        path = self.directory / name
         with (
             translate_write_errors(path, "the spooled rows"),
             replace_atomically(path) as temporary_path,
@@ -83,15 +106,15 @@ class Spool:
     def read_part(self, name: str, columns: list[str] | None = None) -> pl.DataFrame:
         """Return the rows of a part. A damaged one is deleted, so that the spool is rebuilt."""
         try:
-            return pl.read_parquet(self._directory / name, columns=columns, glob=False)
+            return pl.read_parquet(self.directory / name, columns=columns, glob=False)
         except pl.exceptions.PolarsError as error:
-            (self._directory / name).unlink()
-            raise OSError(f"{self._directory / name} is damaged: {error}") from error
+            (self.directory / name).unlink()
+            raise OSError(f"{self.directory / name} is damaged: {error}") from error
 
     def commit(self) -> None:
         """Store `record` durably, and delete the files that it lacks."""
-        write_atomically(self._directory / _RECORD_NAME, msgspec.json.encode(self.record))
-        for path in self._directory.iterdir():
+        write_atomically(self.directory / _RECORD_NAME, msgspec.json.encode(self.record))
+        for path in self.directory.iterdir():
             if path.name not in self.record.parts and path.name not in (_RECORD_NAME, _LOCK_NAME):
                 path.unlink()
 

@@ -1,0 +1,150 @@
+"""An Iceberg table, whose current snapshot comes from its catalog."""
+
+from functools import lru_cache
+from operator import attrgetter
+from typing import NamedTuple
+
+from msgspec.structs import replace
+from pyiceberg.catalog import Catalog, load_catalog
+from pyiceberg.manifest import DataFileContent, FileFormat, ManifestEntry, ManifestFile
+from pyiceberg.table import Table
+from pyiceberg.table.snapshots import Operation
+from pyiceberg.transforms import IdentityTransform
+
+from fedspectra.protocol.errors import InputError
+from fedspectra.tables.parts import Listing, Part, Projection
+from fedspectra.tables.sources.files import stat_part
+from fedspectra.tables.sources.objects import ObjectDirectory
+from fedspectra.tables.urls import Url, normalize_file_uri
+
+
+class _DataFile(NamedTuple):
+    path: str
+    size: int
+    sequence: int
+    snapshot_id: int | None
+    partition_values: dict[int, str]
+    """Those of its identity partitions, by field id."""
+
+
+_manifests: dict[Url, dict[str, list[_DataFile]]] = {}
+"""The files of each manifest in a table's latest listing. A manifest is immutable."""
+
+
+class IcebergSource:
+    """`url` is iceberg://CATALOG/NAMESPACE.TABLE, with catalog properties as parameters."""
+
+    def __init__(self, url: Url) -> None:
+        address, self._properties = url.split_query()
+        self._url = url
+        self._catalog_name, _, self._table_name = address.partition("/")
+        if "@" in address or "." not in self._table_name:
+            raise InputError(f"{url}: invalid URL. Write iceberg://CATALOG/NAMESPACE.TABLE.")
+
+    def list_parts(self) -> Listing:
+        try:
+            catalog = _open_catalog(self._catalog_name, **self._properties)
+            table = catalog.load_table(self._table_name)
+            files = self._list_files(table)
+        except InputError:
+            raise
+        except Exception as error:  # Each kind of catalog raises the errors of its own client.
+            cause = self._url.redact_text(str(error).strip().partition("\n")[0])
+            raise InputError(
+                f"{self._url}: cannot read the table ({type(error).__name__}: {cause})."
+            ) from None
+        # A nested column can be neither a role nor a feature.
+        fields = [field for field in table.schema().fields if field.field_type.is_primitive]
+        is_mapped_by_name = self._is_mapped_by_name(table)
+        projection = Projection(
+            tuple((each.name if is_mapped_by_name else each.field_id, each.name) for each in fields)
+        )
+        defaults = {
+            f.field_id: str(f.initial_default) for f in fields if f.initial_default is not None
+        }
+        append_ids = {
+            snapshot.snapshot_id
+            for snapshot in table.snapshots()
+            if snapshot.summary is not None and snapshot.summary.operation == Operation.APPEND
+        }
+        parts = []
+        for file in files:
+            # Only an imported file can lack the columns of its partition.
+            values = defaults | file.partition_values if is_mapped_by_name else defaults
+            part = replace(
+                self._describe_file(file),
+                partition=tuple((field.name, values.get(field.field_id)) for field in fields),
+                relative_name=file.path.rpartition("/")[2],
+                sequence=file.sequence,
+                is_rewrite=file.snapshot_id not in append_ids,
+            )
+            parts.append(part.with_projection(projection))
+        return Listing(parts)
+
+    def _list_files(self, table: Table) -> list[_DataFile]:
+        """Return the files of the current snapshot of `table`, oldest first."""
+        snapshot, known = table.current_snapshot(), _manifests.get(self._url, {})
+        _manifests[self._url] = manifests = {
+            each.manifest_path: known.get(each.manifest_path) or self._read_manifest(table, each)
+            for each in (snapshot.manifests(table.io) if snapshot else ())
+        }
+        files = (file for files in manifests.values() for file in files)
+        return sorted(files, key=attrgetter("sequence", "path"))
+
+    def _read_manifest(self, table: Table, manifest: ManifestFile) -> list[_DataFile]:
+        types = {field.field_id: field.field_type for field in table.schema().fields}
+        identities = [
+            (index, field)
+            for index, field in enumerate(table.specs()[manifest.partition_spec_id].fields)
+            if isinstance(field.transform, IdentityTransform) and field.source_id in types
+        ]
+        files = []
+        for entry in manifest.fetch_manifest_entry(table.io):
+            self._check_entry(entry)
+            file = entry.data_file
+            values = {
+                field.source_id: field.transform.to_human_string(types[field.source_id], value)
+                for index, field in identities
+                if (value := file.partition[index]) is not None
+            }
+            path, sequence = normalize_file_uri(file.file_path), entry.sequence_number or 0
+            files.append(
+                _DataFile(path, file.file_size_in_bytes, sequence, entry.snapshot_id, values)
+            )
+        return files
+
+    def _check_entry(self, entry: ManifestEntry) -> None:
+        if entry.data_file.content != DataFileContent.DATA:
+            raise InputError(
+                f"{self._url}: the table has delete files. Set write.delete.mode, "
+                "write.update.mode and write.merge.mode to copy-on-write, and rewrite its files."
+            )
+        if entry.data_file.file_format != FileFormat.PARQUET:
+            raise InputError(
+                f"{self._url}: {entry.data_file.file_path} is not a Parquet file. Set "
+                "write.format.default to parquet, and rewrite the table's files."
+            )
+
+    def _is_mapped_by_name(self, table: Table) -> bool:
+        """Return whether `table` can have imported files, which lack field ids."""
+        if table.name_mapping() is None:
+            return False
+        pairs = {(f.field_id, f.name) for schema in table.schemas().values() for f in schema.fields}
+        if any(len({*column}) < len(pairs) for column in zip(*pairs, strict=True)):
+            raise InputError(
+                f"{self._url}: the table has imported files and a renamed or replaced column. "
+                "Rewrite its files, and remove the property schema.name-mapping.default."
+            )
+        return True
+
+    def _describe_file(self, file: _DataFile) -> Part:
+        if file.path.startswith("s3://"):
+            return ObjectDirectory(file.path).describe_file(file.path, file.size)
+        if (part := stat_part(file.path)).size < 0:
+            raise InputError(f"{self._url}: {file.path} is missing, or neither local nor in S3.")
+        return part
+
+
+@lru_cache(maxsize=8)
+def _open_catalog(name: str, /, **properties: str) -> Catalog:
+    return load_catalog(name, **properties)
