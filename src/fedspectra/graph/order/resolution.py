@@ -155,13 +155,17 @@ def _find_name_conflicts(
     pairs = winners.join(entries.filter("is_last"), ["key", "family"]).filter(
         pl.col("value") != pl.col("value_right"), pl.col("part") != pl.col("part_right")
     )
-    # A later version has won, but the rival's name can have been reused after it.
+    # A version has superseded the rival, but its name can have been reused after the winner.
     arrival, rival_arrival = pl.col("arrival"), pl.col("arrival_right")
-    is_rewritten = rival_arrival > pl.max_horizontal(arrival, "first_arrival_right")
-    is_rewritten &= ~pl.col("is_restored_right")
+    is_overwritten = pl.col("is_counter") & (pl.col("part_arrival") > pl.col("first_arrival"))
+    overwritten_at = (pl.col("part_arrival") * is_overwritten).max().over("series", "rank")
+    pairs = pairs.join(parts.select(part_right="part", overwritten_at=overwritten_at), "part_right")
+    is_rewritten = rival_arrival > pl.col("first_arrival_right")
+    is_rewritten |= pl.col("overwritten_at") > arrival  # Also in another shard of its version.
+    is_rewritten &= (rival_arrival > arrival) & ~pl.col("is_restored_right")
     is_restarted = pl.col("may_follow_restart_right") & ~pl.col("may_follow_restart")
     reused = pairs.filter(
-        pl.col("rank_right") < pl.col("rank"),
+        pl.col("rank_right") != pl.col("rank"),
         is_rewritten | (is_restarted & (rival_arrival >= arrival)),
     )
     # A new file has won by its arrival, but its name can mean that it is late.
