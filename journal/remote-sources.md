@@ -17,7 +17,7 @@ reader waits until that second is over. A reader opens a part several times, so 
 The target of 70% of the library's speed is missed on large parts (32-52%), although that time includes building the graph.
 `iter_transfers` does not prefetch, and took 53 s for the 8,000 parts; the ingest does not use it.
 
-Iceberg is not read: without a catalog, the latest metadata file may be uncommitted. A Delta compaction is read like a
+A Delta compaction is read like a
 correction. Listing the files from before it would avoid that only until the next VACUUM.
 
 ## PostgreSQL
@@ -31,3 +31,20 @@ correction. Listing the files from before it would avoid that only until the nex
 A first read of 2M rows took 2.03, 1.83 and 2.12 s, against 1.58, 1.51 and 1.53 s for psycopg's COPY into a buffer
 (72-83%). An append of 75,000 rows took 0.4-0.5 s, but 2.5-3.7 s while the refresh passed the large initial ranges,
 because each update compared at least one range. The refresh is now paced by time; that was not timed again.
+
+## Kafka
+| Option (the first two only reasoned) | Why not |
+|---|---|
+| A consumer group, with a commit after each fsync | A kill between the two repeats a part, and a rebalance can give a partition to another process |
+| Part names that hold the offsets | One name cannot hold hundreds of partitions |
+| **Assign all partitions, and store the offsets in the spool's record** | Chosen. The group's offsets are only informative |
+
+Values are spooled as text, so the rules for JSON lines apply and a later option can change their meaning. One invalid value
+would set aside a whole part, which nobody can export again. So the reader itself checks each batch, and bisection finds the
+records that it refuses. Only their offsets are kept, because `erase` could not search their content. Unlike a database's
+spool, a damaged one is not rebuilt silently: the topic may have less than the window.
+
+## Iceberg
+The catalog names the snapshot, because the latest metadata file can be uncommitted. PyIceberg lists the files, and the
+ordinary Parquet reader reads them by field id. `plan_files` was not used: it reads every manifest at each listing, and omits
+the sequence numbers that order label rows. Delete files are refused, as no test could write them with PyIceberg.

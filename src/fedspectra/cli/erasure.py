@@ -24,6 +24,7 @@ def erase_accounts(
     from fedspectra.client.scoring.epochs import EpochStore
     from fedspectra.learning.examples import Examples
     from fedspectra.system.locks import keep_state_owner
+    from fedspectra.tables.listing import erase_spooled_rows
 
     configure_logging(LogFormat.TEXT)
     client_config = load_client_config(config)
@@ -40,6 +41,8 @@ def erase_accounts(
         count = store.erase_accounts(keys, loose_keys)
         if client_config.state_directory.is_dir():
             EpochStore(client_config.state_directory).erase_epochs()
+        for url, row_count in erase_spooled_rows(client_config.source, keys).items():
+            print(f"Erased {row_count:,} spooled rows of {url}.")
     is_found = ids.is_in(requested["account_id"].filter(stored.find_stored_keys(keys)).implode())
     if stored.origin and stored.origin.loose_at:
         is_found |= pl.Series(stored.find_stored_keys(loose_keys))

@@ -4,9 +4,10 @@ import importlib.util
 import logging
 from pathlib import Path
 
+from fedspectra.arrays import UInt64Array
 from fedspectra.protocol.errors import InputError
 from fedspectra.tables.parts import Listing, Part, SkippedFile, Source
-from fedspectra.tables.source import Location, TableOptions
+from fedspectra.tables.source import BankSource, Location, TableOptions
 from fedspectra.tables.sources.local import LocalSource, remove_linked_parts
 from fedspectra.tables.urls import Url
 
@@ -70,6 +71,19 @@ def list_location(
 def list_parts(location: Location, options: TableOptions | None = None) -> list[Part]:
     """Return the parts of `list_location`, under the default options if `options` is None."""
     return [*list_location(location, options or TableOptions()).parts]
+
+
+def erase_spooled_rows(source: BankSource, keys: UInt64Array) -> dict[Url, int]:
+    """Delete the rows of the accounts `keys` from each topic's spool, and return their numbers."""
+    counts = {}
+    for location in (source.accounts, source.transfers, source.labels):
+        for each in location if isinstance(location, tuple) else (location,):
+            if isinstance(each, Url) and each.scheme == "kafka":
+                _require_extra(each, "kafka", "confluent_kafka")
+                from fedspectra.tables.sources.kafka import KafkaSource
+
+                counts[each] = KafkaSource(each, source).erase_accounts(keys)
+    return counts
 
 
 def _require_extra(location: Url, extra: str, module: str) -> None:

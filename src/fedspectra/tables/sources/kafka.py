@@ -12,21 +12,21 @@ import tempfile
 import time
 from collections.abc import Iterator
 from contextlib import closing, suppress
+from functools import partial
 from pathlib import Path
 from typing import Any
 
+import numpy as np
 import polars as pl
 from confluent_kafka import Consumer, KafkaError, KafkaException, TopicPartition
 from msgspec.structs import replace
 
-from fedspectra.protocol.errors import InputError
-from functools import partial
-import numpy as np
 from fedspectra.arrays import UInt64Array
-from fedspectra.tables.keys import compute_node_keys
-from fedspectra.tables.reader import iter_account_parts, iter_transfers
+from fedspectra.protocol.errors import InputError
 from fedspectra.tables.context import AmbiguityError
+from fedspectra.tables.keys import compute_node_keys
 from fedspectra.tables.parts import Listing, SkippedFile
+from fedspectra.tables.reader import iter_account_parts, iter_transfers
 from fedspectra.tables.source import BankSource, TableOptions
 from fedspectra.tables.sources.kafka_records import decode_records, find_invalid_rows
 from fedspectra.tables.sources.spool import Spool, lock_spool
