@@ -8,6 +8,7 @@ import pytest
 
 from fedspectra.coordinator.pipeline import acceptor
 from fedspectra.coordinator.rounds.state import create_sealed_head
+from tests.support.client.participant import Bank, count_updates
 from tests.support.coordinator.cluster import Cluster, encode_update
 from tests.support.coordinator.restore.steps import open_operator
 from tests.support.coordinator.unlabelled_race import submit_update
@@ -44,21 +45,33 @@ async def test_one_contributor_ends_the_wait_for_a_second_bank_with_labels(tmp_p
         await wait_for_training(cluster, 1)
 
 
-@pytest.mark.parametrize("replica_count", [3, 5])
-async def test_rollback_ends_the_wait_after_a_diverged_model(tmp_path, replica_count):
+@pytest.mark.parametrize(("replica_count", "failed_count"), [(3, 1), (3, 2), (3, 3), (5, 3)])
+async def test_rollback_ends_the_wait_after_a_diverged_model(
+    tmp_path, monkeypatch, replica_count, failed_count
+):
+    """Training fails from version 1 on at `failed_count` banks. Round 2 accepts the others."""
+    failed_banks = {f"bank-{index}" for index in range(failed_count)}
+    produce_update = Bank.produce_update
+
+    async def produce_diverging_update(bank, base):
+        has_failed = base.version >= 1 and bank.state_directory.name in failed_banks
+        set_training(bank, "failed" if has_failed else "trained")
+        return await produce_update(bank, base)
+
+    monkeypatch.setattr(Bank, "produce_update", produce_diverging_update)
     results = ["trained"] * 3
     async with (
         run_banks(tmp_path, results, replica_count) as (cluster, banks),
         open_operator(cluster) as operator,
     ):
         await cluster.wait_for_manifest(1)
-        for bank in banks:
-            set_training(bank, "failed")
-        await wait_for_deferrals(cluster, 2)
+        await wait_for_deferrals(cluster, failed_count)
+        await wait_until(lambda: count_updates(cluster) == 3 - failed_count)
+        state = cluster.replicas[0].state
+        assert (state.version, state.deferrals) == (1, dict.fromkeys(failed_banks, "failed"))
         version = await operator.roll_back(0)
         await wait_until(lambda: any(bank.versions[-1].version == version for bank in banks))
-        for bank in banks:
-            set_training(bank, "trained")
+        failed_banks.clear()
         await wait_for_training(cluster, version)
 
 
