@@ -8,12 +8,12 @@ from pathlib import Path
 import polars as pl
 from msgspec.structs import replace
 
-from fedspectra.graph.ingest.locations import respell_location
 from fedspectra.graph.version import Graph
 from fedspectra.protocol.errors import InputError
 from fedspectra.tables import BankSource, Part, TableOptions, iter_transfers, list_parts, parse_url
 from fedspectra.tables.chunks import iter_chunks
 from fedspectra.tables.source import TRANSFER_ROLES
+from fedspectra.tables.sources.locations import respell_location
 from fedspectra.tables.table import PROBE_FORMATS, Table
 
 

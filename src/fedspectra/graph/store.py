@@ -33,7 +33,6 @@ from fedspectra.graph.ingest.changes import (
     has_corrections,
     is_merged,
 )
-from fedspectra.graph.ingest.locations import respell_location
 from fedspectra.graph.ingest.migration import migrate_source
 from fedspectra.graph.ingest.part_order import restore_part_order, save_part_order
 from fedspectra.graph.ingest.plan import IngestPlan, PlanChangedError
@@ -72,6 +71,7 @@ from fedspectra.kernels.threads import use_background_pool
 from fedspectra.protocol.errors import InputError, StorageError
 from fedspectra.system.files import create_directory, sync_directory, try_lock_file
 from fedspectra.tables import ArrivalLog, BankSource, TableOptions
+from fedspectra.tables.sources.locations import respell_location
 
 _MAX_PLAN_ATTEMPTS = 5
 """Limits how often deletions during an ingest make it list the files."""

@@ -218,3 +218,16 @@ def test_unreachable_iceberg_catalog_is_reported_without_its_token():
     with pytest.raises(InputError, match="cannot read the table") as raised:
         list_parts(parse_url(f"iceberg://lake/fraud.payments?uri={uri}&token=hidden"))
     assert "hidden" not in str(raised.value)
+
+
+@pytest.mark.xfail(reason="it is read as a correction", raises=AssertionError, strict=True)
+def test_compaction_of_a_delta_table_reads_no_row_again(server, tmp_path):
+    bank = Bank(server, tmp_path)
+    url, options = f"s3://{bank.prefix}/transfers", {"allow_http": "true"}
+    for payee in (1, 2):
+        rows = pl.DataFrame({"src": [1, 2], "dst": payee})
+        write_deltalake(url, rows, mode="append", storage_options=options)
+    bank.ingest()
+    DeltaTable(url, storage_options=options).optimize.compact()
+    graph = bank.ingest()
+    assert graph is None or graph.new_row_start == graph.transfer_count

@@ -19,7 +19,6 @@ from fedspectra.graph.ingest.changes import (
     count_rows,
 )
 from fedspectra.graph.ingest.endpoints import EndpointChecker
-from fedspectra.graph.ingest.page_cache import PageCacheAdvisor
 from fedspectra.graph.ingest.plan import IngestPlan, PlanChangedError
 from fedspectra.graph.ingest.problems import EndpointError, describe_error
 from fedspectra.graph.ingest.stored_rows import StoredRows
@@ -30,6 +29,7 @@ from fedspectra.graph.order.parts import OrderRules
 from fedspectra.graph.storage.arrays import FileStorage
 from fedspectra.system.allocator import retain_freed_memory
 from fedspectra.tables.context import DEBITS_FORMAT
+from fedspectra.tables.page_cache import PageCacheAdvisor
 from fedspectra.tables.read_ahead import ReadAhead
 from fedspectra.tables.reader import create_accounts_table, create_label_options
 from fedspectra.tables.source import ACCOUNT_ROLES, TRANSFER_ROLES

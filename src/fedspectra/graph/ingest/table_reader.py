@@ -27,7 +27,6 @@ from fedspectra.graph.ingest.changes import (
 )
 from fedspectra.graph.ingest.endpoints import EndpointChecker
 from fedspectra.graph.ingest.groups import group_parts, read_group
-from fedspectra.graph.ingest.page_cache import PageCacheAdvisor
 from fedspectra.graph.ingest.plan import IngestPlan, PlanChangedError
 from fedspectra.graph.ingest.problems import describe_error
 from fedspectra.graph.ingest.stored_rows import StoredRows
@@ -41,6 +40,7 @@ from fedspectra.tables import Part
 from fedspectra.tables.chunks import Chunk, iter_chunks
 from fedspectra.tables.context import Formats
 from fedspectra.tables.formats import SharedFormats, has_refuted_assumption
+from fedspectra.tables.page_cache import PageCacheAdvisor
 from fedspectra.tables.read_ahead import ReadAhead
 from fedspectra.tables.table import Table
 
