@@ -5,16 +5,20 @@ import os
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
 import msgspec
 import typer
 
+from fedspectra.cli import served_commands
 from fedspectra.cli.bank import ConfigArgument, JsonOption
 from fedspectra.cli.logs import LogFormat, LogFormatOption, configure_logging
+from fedspectra.cli.served_commands import ExplainCommand, PredictCommand
 from fedspectra.cli.signals import exit_immediately_on_signal, unwind_on_signal
 from fedspectra.system.allocator import freeze_imported_objects
+from fedspectra.system.files import replace_atomically
 from fedspectra.system.locks import keep_state_owner, lock_whole_graph_work
 
 if TYPE_CHECKING:
@@ -50,17 +54,24 @@ def predict_accounts(
 ) -> None:
     """Write a fraud score for each of the bank's accounts, or for the chosen ones."""
     requested_at = time.time()
+    configure_logging(LogFormat.TEXT)
+    if accounts_file:
+        lines = accounts_file.read_text("utf-8-sig", errors="replace").splitlines()
+        account_ids = [*(account_ids or ()), *filter(str.strip, lines)]
+    if account_ids and len(account_ids) <= served_commands.MAX_ID_COUNT and version is None:
+        command = PredictCommand(str(config.absolute()), account_ids, str(output.absolute()))
+        if answer := served_commands.request_answer(command):
+            with replace_atomically(output) as temporary_path:
+                temporary_path.write_bytes(answer.content)
+            print(f"Wrote {len(account_ids):,} scores to {output} {answer.summary}")
+            return
     with freeze_imported_objects():
         from fedspectra.client import prediction
         from fedspectra.client.config import load_client_config
-        from fedspectra.client.health import format_age
 
     prediction.check_output_path(output)
     client_config = load_client_config(config)
     client_config.check_outside_input(output, "--output")
-    if accounts_file:
-        lines = accounts_file.read_text("utf-8-sig", errors="replace").splitlines()
-        account_ids = [*(account_ids or ()), *filter(str.strip, lines)]
     if client_config.scores_directory and account_ids is None:
         os.nice(_BATCH_NICENESS)
     directory = client_config.state_directory
@@ -68,12 +79,10 @@ def predict_accounts(
         is_stale = health.is_overdue("ingest") or health.checked_at < requested_at
         scores = prediction.compute_scores(scorer, directory, account_ids, client_config.source)
     prediction.write_scores(scores, output)
-    print(
-        f"Wrote {scores.height:,} scores to {output} "
-        f"(model version {scorer.model_version.version}, snapshot {scorer.graph.snapshot})."
+    summary = served_commands.describe_sources(
+        scorer.model_version.version, scorer.graph.snapshot, max(health.delivery_times, default=0)
     )
-    if health.delivery_times:
-        print(f"The newest transfer file is {format_age(health.delivery_times[-1])} old.")
+    print(f"Wrote {scores.height:,} scores to {output} {summary}")
     if is_stale:
         raise typer.Exit(STALE_DATA_EXIT_STATUS)
 
@@ -86,6 +95,11 @@ def explain_account(
     as_json: JsonOption = False,
 ) -> None:
     """Show the transfers, counterparties and features that raise an account's score most."""
+    configure_logging(LogFormat.TEXT)
+    command = ExplainCommand(str(config.absolute()), account_id, count, as_json)
+    if version is None and (answer := served_commands.request_answer(command)):
+        print(answer.content.decode())
+        return
     with freeze_imported_objects():
         from fedspectra.cli.score_reports import format_explanation
         from fedspectra.client.config import load_client_config
@@ -125,14 +139,20 @@ def compare_with_own_model(
 
 def serve_scores(config: ConfigArgument, log_format: LogFormatOption = LogFormat.TEXT) -> None:
     """Score accounts and payments over HTTP, from the client's state, until stopped."""
-    exit_immediately_on_signal()
+    (initialize_process := partial(_initialize_server_process, log_format))()
     with freeze_imported_objects():
         from fedspectra.client.config import load_client_config
-        from fedspectra.client.serving.server import ScoreServer
+        from fedspectra.client.serving.workers import run_workers
         from fedspectra.system.event_loop import run_event_loop
 
+    client_config = load_client_config(config)
+    serve_commands = partial(served_commands.serve_commands, client_config.state_directory)
+    run_event_loop(run_workers(client_config, initialize_process, serve_commands))
+
+
+def _initialize_server_process(log_format: LogFormat) -> None:
+    exit_immediately_on_signal()
     configure_logging(log_format)
-    run_event_loop(ScoreServer(load_client_config(config)).run())
 
 
 def pin_version(

@@ -6,6 +6,7 @@ from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import nullcontext
 from pathlib import Path
+from typing import IO
 
 import numpy as np
 import polars as pl
@@ -176,10 +177,15 @@ def write_scores(scores: pl.DataFrame, path: Path) -> None:
         replace_atomically(path) as temporary_path,
         temporary_path.open("wb") as file,
     ):
-        if path.suffix.lower() == ".csv":
-            _escape_formulas(scores).write_csv(file)
-        else:
-            scores.write_parquet(file)
+        encode_scores(scores, path.suffix, file)
+
+
+def encode_scores(scores: pl.DataFrame, suffix: str, file: IO[bytes]) -> None:
+    """Write `scores` to `file`, in the format of the file name's `suffix`."""
+    if suffix.lower() == ".csv":
+        _escape_formulas(scores).write_csv(file)
+    else:
+        scores.write_parquet(file)
 
 
 def _escape_formulas(scores: pl.DataFrame) -> pl.DataFrame:

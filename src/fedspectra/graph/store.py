@@ -169,6 +169,15 @@ class GraphStore:
     def has_snapshot(self, snapshot_id: str) -> bool:
         return snapshot_id in _list_versions(self._snapshots)
 
+    def has_ingested(self, source: BankSource, snapshot: int) -> bool:
+        """Return whether `snapshot` is the latest, and has exactly the files of `source`."""
+        with self._lock_file("delete.lock", fcntl.LOCK_SH):
+            record = self._read_latest_record()
+        if record is None or record.layout.snapshot != snapshot:
+            return False
+        change = (plan := IngestPlan(source, record.source, None)).compute_change()
+        return not plan.held_tables and all(each.is_empty for each in change.values())
+
     def find_delivery_time(self) -> float:
         """Return the Unix time at which the newest stored transfer part was delivered, or 0."""
         with self._lock_file("delete.lock", fcntl.LOCK_SH):

@@ -16,13 +16,17 @@ from fedspectra.client.health import Health
 from fedspectra.client.model_cache import save_model_version
 from fedspectra.client.scoring.gate import VersionGate
 from fedspectra.client.serving import queries, server
-from fedspectra.client.serving.server import ScoreServer
 from fedspectra.client.serving.settings import ServingSettings
+from fedspectra.client.serving.workers import run_workers
 from fedspectra.pki import layout
 from fedspectra.protocol.errors import ConfigurationError
 from fedspectra.transport.configuration import ConfigurationStore
 
 PAYMENT = {"src": 5, "dst": 9, "amount": 5000.0, "timestamp": 1.71e9}
+
+
+async def run_server(config):
+    await run_workers(config, lambda: None, lambda _: asyncio.sleep(0))
 
 
 @pytest.fixture
@@ -44,9 +48,11 @@ def start_server(bank, monkeypatch, client):
             kit_directory=bank.directory,
             state_directory=bank.directory / "state",
             source=bank.source,
-            serving=ServingSettings(listen=address, token_file=str(token_path), **settings),
+            serving=ServingSettings(
+                listen=address, token_file=str(token_path), workers=1, **settings
+            ),
         )
-        task = asyncio.create_task(ScoreServer(config).run())
+        task = asyncio.create_task(run_server(config))
         try:
             async with aiohttp.ClientSession(
                 f"{'https' if context else 'http'}://{address}",
@@ -227,4 +233,4 @@ async def test_invalid_settings_stop_the_start(tmp_path, table, message):
     )
 
     with pytest.raises(ConfigurationError, match=message):
-        await ScoreServer(load_client_config(path)).run()
+        await run_server(load_client_config(path))

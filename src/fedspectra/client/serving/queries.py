@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+import re
 from collections import deque
 from collections.abc import Sequence
 from datetime import UTC, datetime
@@ -18,12 +19,17 @@ from fedspectra.client.scoring.scorer import (
 )
 from fedspectra.client.serving.schema import AccountId, Payment
 from fedspectra.graph.version import Graph
+from fedspectra.kernels.compilation import view_read_only
 from fedspectra.learning.inference import Predictor
 from fedspectra.learning.payments import NO_NODE, Payments, predict_with_payments
 from fedspectra.learning.window import Window
 from fedspectra.protocol.errors import InputError, UnavailableError
 from fedspectra.tables import TableOptions
+from fedspectra.tables.keys import mix_codes
+from fedspectra.tables.text_keys import encode_text_range
 
+_PLAIN_ID = re.compile(rb"[\w/:-]*")
+"""An ingest with exact matching leaves such an id as it is."""
 _MAX_BATCH_ROW_COUNT = 128
 _MAX_QUEUED_QUERY_COUNT = 512
 _MAX_LARGE_QUERY_COUNT = 4
@@ -57,7 +63,7 @@ def create_payment_query(
     if options.columns.get("account_bank"):
         banks = payment.src_bank, payment.dst_bank
         ids = [f"{bank}/{each}" if bank else each for bank, each in zip(banks, ids, strict=True)]
-    keys, nodes = (each.tolist() for each in find_requested_nodes(graph, ids, options))
+    keys, nodes = _find_payment_nodes(graph, ids, options)
     ids_by_row = {
         row: account_id
         for node, account_id in zip(nodes, ids, strict=True)
@@ -74,6 +80,24 @@ def create_payment_query(
     nodes = [node if node >= 0 else graph.node_count for node in nodes]
     timestamp = _convert_timestamp(payment.timestamp, window)
     return Query([*ids_by_row.values()], [*ids_by_row], nodes, keys, amount, timestamp)
+
+
+def _find_payment_nodes(
+    graph: Graph, ids: Sequence[AccountId], options: TableOptions
+) -> tuple[list[int], list[int]]:
+    """Return `find_requested_nodes` of two `ids`, without DataFrames if both are normalized."""
+    src, dst = (str(each).strip().encode() for each in ids)
+    offsets, codes = np.array([0, len(src), len(text := src + dst)]), np.empty(2, np.uint64)
+    encode_text_range(0, 2, view_read_only(offsets), np.frombuffer(text, np.uint8), codes)
+    nodes = graph.find_nodes(keys := mix_codes(codes))
+    is_respelled = (
+        options.id_matching == "loose" or options.id_format or options.columns.get("account_bank")
+    )
+    if (is_respelled or not _PLAIN_ID.fullmatch(text)) and not all(
+        node >= 0 and graph.account_rows[node] >= 0 for node in nodes
+    ):
+        keys, nodes = find_requested_nodes(graph, ids, options)
+    return keys.tolist(), nodes.tolist()
 
 
 def _convert_timestamp(timestamp: datetime | float | None, window: Window | None) -> float:

@@ -5,10 +5,11 @@ import hmac
 import logging
 import math
 import os
+import socket
 import ssl
 import time
-from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager
+from collections.abc import AsyncIterator, Iterator
+from contextlib import asynccontextmanager, contextmanager
 from functools import partial
 from http import HTTPStatus
 from pathlib import Path
@@ -17,12 +18,13 @@ from typing import NoReturn
 import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
-from prometheus_client import CollectorRegistry, Counter, Gauge, Histogram
+from prometheus_client import CollectorRegistry, Gauge
 from prometheus_client.aiohttp import make_aiohttp_handler
 
 from fedspectra.client.config import ClientConfig
 from fedspectra.client.scoring.scorer import UnknownAccountError
 from fedspectra.client.serving import schema
+from fedspectra.client.serving.metrics import SharedMetrics
 from fedspectra.client.serving.queries import (
     Query,
     QueryScheduler,
@@ -59,58 +61,71 @@ _ERROR_HEADERS: dict[int, dict[str, str]] = {
 
 
 class ScoreServer:
-    """Answers requests for the scores of the bank that `config` describes."""
+    """One process's answers to requests for the scores of the bank that `config` describes.
 
-    def __init__(self, config: ClientConfig) -> None:
+    `token` defaults to the content of `serving.token_file`.
+    """
+
+    def __init__(
+        self, config: ClientConfig, metrics: SharedMetrics, token: bytes | None = None
+    ) -> None:
         if config.serving is None:
             raise ConfigurationError(
                 "the bank's TOML file has no [serving] table. Add one with "
                 'token_file = "PATH", a file that holds the bearer token.'
             )
-        self._settings, self._options = config.serving, config.source
-        self._token = _read_token(Path(self._settings.token_file))
-        self._follower = StateFollower(config.state_directory, config.source)
+        self.settings, self._options = config.serving, config.source
+        self.token = token or _read_token(Path(self.settings.token_file))
+        self.follower = StateFollower(config.state_directory, config.source)
+        self.has_state, self.is_starting = asyncio.Event(), False
         self._scheduler, self._problem = QueryScheduler(), "the graph is still being loaded."
-        self._registry = registry = CollectorRegistry()
-        self._latencies = Histogram(
-            "fedspectra_serving_request_seconds",
-            "Time to answer a request",
-            ["route", "status"],
-            registry=registry,
-            buckets=_LATENCY_BUCKETS,
-        )
-        self._failures = Counter(
-            "fedspectra_serving_failures", "Failed steps", ["step"], registry=registry
-        )
-        for step in ("loading", "logging"):
-            self._failures.labels(step)  # An alert on its increase needs the initial 0.
+        self._metrics, self._registry = metrics, CollectorRegistry()
+        self._registry.register(metrics)
         for name in ("model_version", "data_age_seconds"):
-            gauge = Gauge(f"fedspectra_serving_{name}", f"{name} of a reply", registry=registry)
+            gauge = Gauge(
+                f"fedspectra_serving_{name}", f"{name} of a reply", registry=self._registry
+            )
             gauge.set_function(partial(self._get_reply_field, name))
 
-    async def run(self) -> NoReturn:
-        """Serve until cancelled. While the state cannot be loaded, the previous one answers."""
-        async with self._accept_connections():
-            while True:
-                was_ready = self._follower.current is not None
-                try:
-                    await asyncio.to_thread(self._follower.refresh_state)
-                except Exception as error:  # A custom network can raise any type.
-                    self._failures.labels("loading").inc()
-                    if str(error) != self._problem:
-                        logger.warning("Cannot load the bank's state: %s", error)
-                    self._problem = str(error)
-                    await asyncio.sleep(_RETRY_DELAY)
-                    continue
-                if not was_ready:
-                    logger.info("Serving scores on %s", self._settings.listen)
-                self._problem = ""
-                await asyncio.sleep(_POLL_INTERVAL)
+    async def follow_state(self) -> NoReturn:
+        """Load each new state. While that fails, the previous one answers."""
+        while True:
+            try:
+                await asyncio.to_thread(self.follower.refresh_state)
+            except Exception as error:  # A custom network can raise any type.
+                self._metrics.record_failure("loading")
+                if str(error) != self._problem:
+                    logger.warning("Cannot load the bank's state: %s", error)
+                self._problem = str(error)
+                await asyncio.sleep(_RETRY_DELAY)
+                continue
+            self._problem = ""
+            self.has_state.set()
+            await asyncio.sleep(_POLL_INTERVAL)
+
+    def check_address(self) -> None:
+        """Raise `ConfigurationError` if another server listens, which SO_REUSEPORT would hide."""
+        with self._translate_listen_errors():
+            host, port = self.settings.parse_address()
+            family, *_, address = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)[0]
+            with socket.socket(family) as probe:
+                probe.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+                probe.bind(address)
+
+    @contextmanager
+    def _translate_listen_errors(self) -> Iterator[None]:
+        try:
+            yield
+        except OSError as error:
+            raise ConfigurationError(
+                f"cannot listen on serving.listen {self.settings.listen}: {error}"
+            ) from error
 
     @asynccontextmanager
-    async def _accept_connections(self) -> AsyncIterator[None]:
+    async def accept_connections(self) -> AsyncIterator[None]:
+        """Listen within this context, on an address that the other workers share."""
         self._append_to_log(b"")  # An unwritable log fails the start.
-        context = _create_tls_context(self._settings)
+        context = _create_tls_context(self.settings)
         application = web.Application(
             middlewares=[self._handle_request], client_max_size=schema.MAX_BODY_BYTES
         )
@@ -128,13 +143,11 @@ class ScoreServer:
         runner = web.AppRunner(application, access_log=None)
         await runner.setup()
         try:
-            host, port = self._settings.parse_address()
-            try:
-                await web.TCPSite(runner, host, port, ssl_context=context, backlog=_BACKLOG).start()
-            except OSError as error:
-                raise ConfigurationError(
-                    f"cannot listen on serving.listen {self._settings.listen}: {error}"
-                ) from error
+            host, port = self.settings.parse_address()
+            with self._translate_listen_errors():
+                await web.TCPSite(
+                    runner, host, port, ssl_context=context, backlog=_BACKLOG, reuse_port=True
+                ).start()
             yield
         finally:
             await runner.cleanup()
@@ -153,13 +166,13 @@ class ScoreServer:
             status = next(code for kind, code in _ERROR_STATUSES.items() if isinstance(error, kind))
             response = _create_error_response(status, str(error))
         resource = request.match_info.route.resource
-        latencies = self._latencies.labels(resource.canonical if resource else "", response.status)
-        latencies.observe(time.perf_counter() - started_at)
+        route = resource.canonical if resource else ""
+        self._metrics.record_request(route, response.status, time.perf_counter() - started_at)
         return response
 
     def _check_token(self, request: web.Request) -> None:
         scheme, _, token = request.headers.get("Authorization", "").partition(" ")
-        is_equal = hmac.compare_digest(token.strip().encode(errors="replace"), self._token)
+        is_equal = hmac.compare_digest(token.strip().encode(errors="replace"), self.token)
         if scheme.lower() != "bearer" or not is_equal:
             raise web.HTTPUnauthorized(
                 text="send `Authorization: Bearer TOKEN`, with the content of serving.token_file."
@@ -195,38 +208,40 @@ class ScoreServer:
     async def _answer_probe(self, request: web.Request) -> web.Response:
         if request.path == "/readyz":
             self._get_state()
+            if self.is_starting:
+                raise UnavailableError("the worker processes are still starting.")
         return web.Response(text="ok\n")
 
     def _get_state(self) -> ServingState:
-        if (state := self._follower.current) is None:
+        if (state := self.follower.current) is None:
             raise UnavailableError(self._problem)
         return state
 
     def _get_reply_field(self, name: str) -> float:
-        value = state.describe_reply()[name] if (state := self._follower.current) else None
+        value = state.describe_reply()[name] if (state := self.follower.current) else None
         return math.nan if value is None else float(value)
 
     async def _score_query(self, state: ServingState, query: Query) -> list[schema.AccountScore]:
-        scores = await self._scheduler.score_query(state.predictor, query)
+        scores = await self._scheduler.score_query(state.scorer.predictor, query)
         return [*map(schema.AccountScore, query.account_ids, scores.tolist())]
 
     def _send_scores(
         self, reply: schema.Reply, payment: schema.Payment | None = None
     ) -> web.Response:
         """Return the response with `reply`, after logging it. A full disk stops no payment."""
-        if self._settings.log_file:
+        if self.settings.log_file:
             try:
                 self._append_to_log(
                     msgspec.json.encode({"payment": payment, "reply": reply}) + b"\n"
                 )
             except ConfigurationError as error:
-                self._failures.labels("logging").inc()
+                self._metrics.record_failure("logging")
                 logger.error("%s", error)
         return web.Response(body=msgspec.json.encode(reply), content_type="application/json")
 
     def _append_to_log(self, line: bytes) -> None:
         """Append `line` to the log, if there is one. Opening it each time lets it be rotated."""
-        if (name := self._settings.log_file) is None:
+        if (name := self.settings.log_file) is None:
             return
         try:
             with open(name, "ab", opener=partial(os.open, mode=0o600)) as file:

@@ -2,7 +2,9 @@
 
 from collections.abc import Callable
 from pathlib import Path
+from typing import Annotated
 
+from msgspec import Meta
 from msgspec.structs import replace
 
 from fedspectra.protocol.base import Message
@@ -23,6 +25,8 @@ class ServingSettings(Message, frozen=True, kw_only=True):
     """Its private key, unless `certificate_file` holds that too."""
     log_file: str | None = None
     """Gets one JSON line for each reply with scores."""
+    workers: Annotated[int, Meta(ge=1, le=64)] | None = None
+    """The number of processes. None is half of the cores, and at most 4."""
 
     def __post_init__(self) -> None:
         self.parse_address()

@@ -1,11 +1,13 @@
 """Follows the graph and the model version that the bank's client has stored."""
 
+import threading
 import time
 from dataclasses import dataclass, replace
 from datetime import UTC, datetime
 from pathlib import Path
 from typing import Any
 
+import msgspec
 import numpy as np
 import polars as pl
 
@@ -14,12 +16,20 @@ from fedspectra.client.health import Health
 from fedspectra.client.scored_graphs import ScoredGraphs
 from fedspectra.client.scoring.epochs import EpochStore
 from fedspectra.client.scoring.gate import VersionGate
-from fedspectra.client.serving.queries import create_account_query, score_queries
+from fedspectra.client.scoring.scorer import AccountScorer
+from fedspectra.client.serving.queries import (
+    Query,
+    create_account_query,
+    create_payment_query,
+    score_queries,
+)
+from fedspectra.client.serving.schema import Payment
 from fedspectra.graph.version import Graph
-from fedspectra.learning.inference import Predictor
 from fedspectra.learning.window import Window, estimate_window
 from fedspectra.protocol.errors import StorageError, UnavailableError
-from fedspectra.tables import TableOptions
+from fedspectra.tables import BankSource, TableOptions
+
+_WARM_UP_COUNT = 64
 
 
 @dataclass(frozen=True)
@@ -27,8 +37,7 @@ class ServingState:
     """Everything that one reply is computed from. Threads may share it."""
 
     graph: Graph
-    predictor: Predictor
-    model_version: int
+    scorer: AccountScorer
     window: Window | None
     delivered_at: float | None = None
     """The Unix time of the newest transfer file, if it is known."""
@@ -37,7 +46,7 @@ class ServingState:
         """Return the fields of a `Reply` that is computed now."""
         age = self.delivered_at and round(max(time.time() - self.delivered_at, 0.0), 3)
         return {
-            "model_version": self.model_version,
+            "model_version": self.scorer.epoch.version,
             "graph_version": self.graph.version,
             "scored_at": datetime.now(UTC),
             "data_age_seconds": age,
@@ -47,7 +56,7 @@ class ServingState:
 class StateFollower:
     """Keeps `current` at what `state_directory` holds. It needs no running client.
 
-    `options` are those of the bank's files. One thread may refresh while others read `current`.
+    `options` are those of the bank's files. Threads may share it.
     """
 
     def __init__(self, state_directory: Path, options: TableOptions) -> None:
@@ -55,10 +64,22 @@ class StateFollower:
         self._epochs, self._gate = EpochStore(state_directory), VersionGate(state_directory)
         self._graphs: ScoredGraphs | None = None
         self._revision: object = None
+        self._lock = threading.Lock()
         self.current: ServingState | None = None
 
-    def refresh_state(self) -> None:
-        """Load whatever has changed. If this raises, `current` keeps its value."""
+    def refresh_state(self) -> ServingState:
+        """Load whatever has changed into `current`, which keeps its value if this raises."""
+        with self._lock:
+            self.current = self._read_latest_state()
+            return self.current
+
+    def has_ingested(self, source: BankSource, state: ServingState) -> bool:
+        """Return whether `state` has exactly the files that `source` has now."""
+        graphs, model = self._graphs, state.scorer.epoch.model
+        source = msgspec.structs.replace(source, features=model.feature_names)
+        return graphs is not None and graphs.store.has_ingested(source, state.graph.snapshot)
+
+    def _read_latest_state(self) -> ServingState:
         # The health is saved after the graph, so in this order the data is never said to be newer.
         delivered_at = max(Health.load(self._directory).delivery_times, default=None)
         revision = (
@@ -67,7 +88,8 @@ class StateFollower:
             self._epochs.read_revision(),
         )
         state = self.current if self.current and revision == self._revision else self._load_state()
-        self.current, self._revision = replace(state, delivered_at=delivered_at), revision
+        self._revision = revision
+        return replace(state, delivered_at=delivered_at)
 
     def _load_state(self) -> ServingState:
         model_version = self._gate.load_serving_version()
@@ -83,9 +105,26 @@ class StateFollower:
             raise
         graph, examples = current.graph, current.derived.examples
         epoch = self._epochs.get_epoch(graph, examples, model_version)
-        predictor = epoch.create_predictor(graph, examples, self._directory)
-        # The first query builds the graph's indexes and loads kernels, which no request should.
-        account_id = graph.read_account_ids(np.zeros(1, np.int64))[0]
-        score_queries(predictor, [create_account_query(graph, [account_id], self._options)])
-        compute_requested_keys(pl.Series([str(account_id)]), self._options)
-        return ServingState(graph, predictor, epoch.version, estimate_window(graph))
+        scorer = AccountScorer(graph, model_version, examples, self._directory, epoch)
+        self._warm_up(scorer)
+        return ServingState(graph, scorer, estimate_window(graph))
+
+    def _warm_up(self, scorer: AccountScorer) -> None:
+        """Build the graph's indexes and load the kernels, which no request should wait for.
+
+        Numba compiles a kernel for each memory layout, and one payment has another than a batch.
+        """
+        graph = scorer.graph
+        rows = np.linspace(0, graph.account_count - 1, _WARM_UP_COUNT, dtype=np.int64)
+        ids, nodes = graph.read_account_ids(rows[:1]), graph.account_nodes[rows]
+        queries = [
+            Query([], [row], (node, graph.node_count))
+            for row, node in zip(rows, nodes, strict=True)
+        ]
+        score_queries(scorer.predictor, queries)
+        if self.current is None:
+            query = create_payment_query(graph, None, Payment(ids[0], ids[0]), self._options)
+            score_queries(scorer.predictor, [query])
+            scorer.score_rows(rows)
+            compute_requested_keys(ids.cast(pl.String), self._options)
+        create_account_query(graph, [ids[0]], self._options)
