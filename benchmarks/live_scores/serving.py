@@ -19,6 +19,7 @@ from fedspectra.client.serving.queries import create_payment_query, score_querie
 from fedspectra.client.serving.schema import Payment, PaymentReply
 from fedspectra.client.serving.state import ServingState, StateFollower
 from fedspectra.coordinator.consortium import allocate_local_addresses
+from fedspectra.learning.payments import PaymentPredictor
 
 _RATES = (1000, 5000, 10_000, 20_000)
 _TARGET_RATE = 5000
@@ -121,7 +122,8 @@ class _PaymentLoad:
         """Return each reply's largest relative difference from the scores of PyTorch."""
         graph, options, expected = state.graph, self.config.source, []
         queries = [create_payment_query(graph, state.window, each, options) for each, _ in answers]
-        predictor = state.scorer.predictor
+        predictor = PaymentPredictor(state.scorer.predictor)
+        predictor.weights = None
         for start in range(0, len(queries), 64):
             expected += score_queries(predictor, queries[start : start + 64])
         return [

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from fedspectra.graph.build import build_graph
 from fedspectra.learning import register_architecture
 from fedspectra.learning.inference import Predictor, estimate_calibration
-from fedspectra.learning.payments import Payments, predict_with_payments
+from fedspectra.learning.payments import PaymentPredictor, Payments
 from fedspectra.tables.keys import compute_node_keys
 from tests.support.learning.small_banks import MODEL, TwoHopNetwork, create_frames, train_federated
 
@@ -41,7 +41,7 @@ def test_each_payment_of_a_batch_scores_as_if_it_alone_were_appended(architectur
     rows = np.array(ENDPOINTS)[indices, sides]
     predictor = Predictor(graph, parameters, model, calibration=calibration)
 
-    actual = predict_with_payments(predictor, payments, indices, rows)
+    actual = PaymentPredictor(predictor).predict_probabilities(payments, indices, rows)
 
     for index, row, probabilities in zip(indices.tolist(), rows, actual, strict=True):
         appended = build_graph(

@@ -8,45 +8,170 @@ from typing import NamedTuple
 
 import numpy as np
 import torch
+from numpy.typing import NDArray
 
 from fedspectra.arrays import Float32Array, Float64Array, Int64Array, UInt32Array, UInt64Array
-from fedspectra.graph.transfers import Transfers
+from fedspectra.kernels.compilation import compile_kernel
+from fedspectra.learning.fused import (
+    MESSAGE_SIZE,
+    STATE_WORD_COUNT,
+    Weights,
+    create_weights,
+    encode_nodes,
+    score_nodes,
+)
 from fedspectra.learning.inference import Predictor
 from fedspectra.learning.inputs.builder import InputBuilder
+from fedspectra.learning.inputs.label_evidence import SET_COUNT
 from fedspectra.learning.inputs.node_inputs import NodeTables
 from fedspectra.learning.inputs.sampling import (
-    DIRECTIONS,
+    NO_NODE,
+    Additions,
     TransferSample,
+    TransferTables,
     merge_partners,
-    sort_by_time,
+    sample_nodes,
 )
-from fedspectra.learning.inputs.selection import include_newest, select_positions
-from fedspectra.learning.inputs.transfer_codes import COLUMNS, encode_transfers
 from fedspectra.learning.states import compress_states, read_states
-
-NO_NODE = 0xFFFFFFFF
-"""Both nodes of a payment that adds no transfer."""
 
 
 class Payments(NamedTuple):
     """Transfers that are not stored. `nodes` and `keys` are [payment, (src, dst)]."""
 
     nodes: UInt32Array
-    """A node that the graph lacks has an index from its `node_count` up."""
+    """A node that the graph lacks has an index from its `node_count` up. `NO_NODE` adds none."""
     keys: UInt64Array
     amounts: Float32Array
     timestamps: Float64Array
 
 
+class PaymentPredictor:
+    """Applies `predictor` to its graph with one more transfer. Threads may share it."""
+
+    def __init__(self, predictor: Predictor) -> None:
+        self.predictor = predictor
+        self.weights = create_weights(predictor.network)
+        """None selects PyTorch, which a custom network needs."""
+
+    def predict_probabilities(
+        self, payments: Payments, payment_indices: Int64Array, rows: Int64Array
+    ) -> Float32Array:
+        """Return the [row, class] probabilities of one or more account `rows`.
+
+        Those of `rows[i]` are what `predictor` would give if the payment `payment_indices[i]`, and
+        no other, were the last row of its graph.
+        """
+        graph = (builder := self.predictor.builder).graph
+        if not graph.has_column("amount"):
+            payments = payments._replace(amounts=np.full_like(payments.amounts, np.nan))
+        if not graph.has_column("timestamp"):
+            payments = payments._replace(timestamps=np.full_like(payments.timestamps, np.nan))
+        if self.weights is None:
+            logits = _apply_network(self.predictor, payments, payment_indices, rows)
+        else:
+            tables, nodes = (builder.tables, builder.sampler.tables), graph.account_nodes[rows]
+            logits = _apply_weights(*tables, self.weights, payments, payment_indices, nodes)
+        return self.predictor.convert_logits(logits, rows)
+
+
+@compile_kernel
+def _apply_weights(
+    tables: NodeTables,
+    transfers: TransferTables,
+    weights: Weights,
+    payments: Payments,
+    payment_indices: Int64Array,
+    nodes: UInt32Array,
+) -> Float32Array:
+    """Return the logits of `nodes`. Each is node 0 of a small graph of its own two hops."""
+    logits = np.empty((len(nodes), len(weights.classifier)), np.float32)
+    word_count = SET_COUNT * logits.shape[1] + 1 + MESSAGE_SIZE // 4
+    for row, index in enumerate(payment_indices):
+        sample, sources = _sample_hop(transfers, payments, index, nodes[row : row + 1])
+        outer, members = _sample_hop(transfers, payments, index, sources)
+        rows, keys, degrees = _describe_nodes(
+            tables, payments, np.full(len(members), index), members
+        )
+        local = NodeTables(
+            tables.encoder,
+            rows,
+            keys,
+            tables.labels,
+            degrees,
+            tables.degree_factor,
+            tables.degree_offset,
+            tables.amount_level,
+            tables.partner_records[:0],
+        )
+        indices = np.arange(len(sources)).astype(np.uint32)
+        messages = np.empty((len(sources), word_count + -word_count % 16), np.uint32)
+        states = np.empty((len(sources), STATE_WORD_COUNT), np.uint32)
+        encode_nodes(local, weights, indices, outer, messages, indices, states)
+        score_nodes(local, weights, indices[:1], sample, messages, states, logits[row : row + 1])
+    return logits
+
+
+@compile_kernel
+def _sample_hop(
+    transfers: TransferTables, payments: Payments, index: int, nodes: UInt32Array
+) -> tuple[TransferSample, UInt32Array]:
+    """Return the sample of the distinct `nodes`, and the nodes that its partners index.
+
+    Those begin with `nodes`. The sample includes the payment `index`.
+    """
+    additions = _list_additions(payments, np.full(len(nodes), index), nodes)
+    sample = sample_nodes(transfers, nodes, 0, additions)
+    values, bit_count = np.concatenate((nodes, sample.partners)), 4
+    while 1 << bit_count < 4 * len(values):
+        bit_count += 1
+    slots, members, count = np.zeros(1 << bit_count, np.uint16), np.empty_like(values), 0
+    for position, node in enumerate(values):  # A slot holds a member's index + 1, or 0.
+        slot = (np.int64(node) * 0x61C88647 & 0xFFFFFFFF) >> 32 - bit_count
+        while slots[slot] and members[slots[slot] - 1] != node:
+            slot = slot + 1 & len(slots) - 1
+        if slots[slot] == 0:
+            members[count], slots[slot] = node, count + 1
+            count += 1
+        values[position] = slots[slot] - 1
+    return TransferSample(sample.offsets, sample.codes, values[len(nodes) :]), members[:count]
+
+
+@compile_kernel
+def _list_additions(payments: Payments, indices: Int64Array, nodes: UInt32Array) -> Additions:
+    """Return what the payment `indices[i]` adds to `nodes[i]`."""
+    partners = np.full((len(nodes), 2), NO_NODE, np.uint32)
+    for position, index in enumerate(indices):
+        for side in range(2):
+            if payments.nodes[index, side] == nodes[position]:
+                partners[position, side] = payments.nodes[index, 1 - side]
+    return Additions(partners, payments.amounts[indices], payments.timestamps[indices])
+
+
+@compile_kernel
+def _describe_nodes(
+    tables: NodeTables, payments: Payments, indices: Int64Array, nodes: UInt32Array
+) -> tuple[NDArray[np.int32], UInt64Array, tuple[UInt32Array, UInt32Array]]:
+    """Return the account row, key and degrees of each `nodes[i]`, with the payment `indices[i]`."""
+    rows, keys = np.full(len(nodes), -1, np.int32), np.empty(len(nodes), np.uint64)
+    degrees, (out_degree, in_degree) = np.zeros((2, len(nodes)), np.uint32), tables.degrees
+    account_rows, node_keys, endpoints = tables.account_rows, tables.node_keys, payments.nodes
+    for position, node in enumerate(nodes):
+        if node < len(node_keys):
+            rows[position], keys[position] = account_rows[node], node_keys[node]
+            degrees[0, position], degrees[1, position] = out_degree[node], in_degree[node]
+    for position, index in enumerate(indices):
+        for side in range(2):
+            if endpoints[index, side] == nodes[position]:
+                keys[position] = payments.keys[index, side]
+                degrees[side, position] += 1
+    return rows, keys, (degrees[0], degrees[1])
+
+
 @torch.inference_mode()
-def predict_with_payments(
+def _apply_network(
     predictor: Predictor, payments: Payments, payment_indices: Int64Array, rows: Int64Array
 ) -> Float32Array:
-    """Return the [row, class] probabilities of one or more account `rows`.
-
-    Those of `rows[i]` are what `predictor` would give if the payment `payment_indices[i]`, and no
-    other, were the last row of its graph.
-    """
+    """Return the logits of the account `rows` under any network."""
     builder, network = predictor.builder, predictor.network
     copies = [payment_indices << 32 | builder.graph.account_nodes[rows]]
     levels = []
@@ -73,59 +198,23 @@ def predict_with_payments(
             network.propagate(hop, messages, own_states, block),
             label_sets[targets],
         )
-    return predictor.convert_logits(network.classify(states).numpy(), rows)
+    return network.classify(states).numpy()
 
 
 def _create_tables(tables: NodeTables, payments: Payments, copies: Int64Array) -> NodeTables:
     """Return the tables whose node `i` is `copies[i]`, with its payment counted in its degrees."""
-    indices, nodes = copies >> 32, copies & NO_NODE
-    is_stored, is_endpoint = nodes < len(tables.node_keys), nodes == payments.nodes[indices].T
-    keys, new = tables.node_keys.take(nodes, mode="clip"), np.flatnonzero(~is_stored)
-    keys[new] = payments.keys[indices[new], is_endpoint[1, new].astype(np.int64)]
-    out_degree, in_degree = (
-        degrees.take(nodes, mode="clip") * is_stored + is_own
-        for degrees, is_own in zip(tables.degrees, is_endpoint, strict=True)
-    )
-    rows = np.where(is_stored, tables.account_rows.take(nodes, mode="clip"), -1)
+    rows, keys, degrees = _describe_nodes(tables, payments, copies >> 32, copies.astype(np.uint32))
     # With other flags, the kernels would be compiled again.
     rows.flags.writeable, keys.flags.writeable = tables.account_rows.flags.writeable, False
-    return tables._replace(account_rows=rows, node_keys=keys, degrees=(out_degree, in_degree))
+    return tables._replace(account_rows=rows, node_keys=keys, degrees=degrees)
 
 
 def _sample_copies(
     builder: InputBuilder, payments: Payments, copies: Int64Array
 ) -> tuple[TransferSample, Int64Array]:
     """Return the sample of `copies`, and the copy of the partner of each of its transfers."""
-    graph, scale, indices = builder.graph, builder.sampler.scale, copies >> 32
-    nodes, tables = copies.astype(np.uint32), _create_tables(builder.tables, payments, copies)
-    added = Transfers(
-        np.arange(len(payments.nodes), dtype=np.uint32),
-        payments.nodes[:, 0],
-        payments.nodes[:, 1],
-        payments.amounts if graph.has_column("amount") else None,
-        payments.timestamps if graph.has_column("timestamp") else None,
-    )
-    added_codes, stored_nodes = encode_transfers([added], scale), nodes * (nodes < graph.node_count)
-    columns = []
-    for side, direction in enumerate(DIRECTIONS):
-        offsets, positions = select_positions(tables.degrees[side], tables.node_keys.copy(), 0)
-        has_payment = payments.nodes[indices, side] == nodes
-        added_times = np.where(has_payment, payments.timestamps[indices], np.nan)
-        include_newest(graph, stored_nodes, direction, offsets, positions, added_times)
-        is_stored, last = np.ones(len(positions), np.bool_), offsets[1:][has_payment] - 1
-        is_stored[last] = False
-        stored_offsets = offsets - np.append(0, has_payment.cumsum())
-        stored = graph.read_positions(
-            stored_nodes, direction, stored_offsets, positions[is_stored], COLUMNS
-        ).transfers
-        codes, partners = np.empty((2, len(positions)), np.uint32)
-        codes[is_stored] = encode_transfers([stored], scale)
-        partners[is_stored] = stored.src if side else stored.dst
-        codes[last] = added_codes[indices[has_payment]]
-        partners[last] = payments.nodes[indices[has_payment], 1 - side]
-        columns.append((offsets, codes, partners, np.repeat(indices, np.diff(offsets))))
-    (out_offsets, in_offsets), *others = zip(*columns, strict=True)
-    codes, partners, owners = (np.concatenate(each) for each in others)
-    offsets = np.column_stack([out_offsets, in_offsets + out_offsets[-1]])
-    sort_by_time(sample := TransferSample(offsets, codes, partners))
+    indices, nodes = copies >> 32, copies.astype(np.uint32)
+    additions = _list_additions(payments, indices, nodes)
+    sample = sample_nodes(builder.sampler.tables, nodes, 0, additions)
+    owners = np.repeat(np.tile(indices, 2), np.diff(sample.offsets, axis=0).T.ravel())
     return sample, owners << 32 | sample.partners

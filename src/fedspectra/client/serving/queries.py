@@ -20,8 +20,8 @@ from fedspectra.client.scoring.scorer import (
 from fedspectra.client.serving.schema import AccountId, Payment
 from fedspectra.graph.version import Graph
 from fedspectra.kernels.compilation import view_read_only
-from fedspectra.learning.inference import Predictor
-from fedspectra.learning.payments import NO_NODE, Payments, predict_with_payments
+from fedspectra.learning.inputs.sampling import NO_NODE
+from fedspectra.learning.payments import PaymentPredictor, Payments
 from fedspectra.learning.window import Window
 from fedspectra.protocol.errors import InputError, UnavailableError
 from fedspectra.tables import TableOptions
@@ -114,7 +114,7 @@ def _convert_timestamp(timestamp: datetime | float | None, window: Window | None
     return timestamp
 
 
-def score_queries(predictor: Predictor, queries: Sequence[Query]) -> list[Float32Array]:
+def score_queries(predictor: PaymentPredictor, queries: Sequence[Query]) -> list[Float32Array]:
     """Return the scores of the rows of each of `queries`, which do not affect each other."""
     _, rows, nodes, keys, amounts, timestamps = zip(*queries, strict=True)
     payments = Payments(
@@ -125,7 +125,7 @@ def score_queries(predictor: Predictor, queries: Sequence[Query]) -> list[Float3
     )
     counts = np.array([*map(len, rows)])
     indices = np.repeat(np.arange(len(queries)), counts)
-    probabilities = predict_with_payments(predictor, payments, indices, np.concatenate(rows))
+    probabilities = predictor.predict_probabilities(payments, indices, np.concatenate(rows))
     return np.split(sum_fraud_classes(probabilities), counts.cumsum()[:-1])
 
 
@@ -137,10 +137,10 @@ class QueryScheduler:
     """
 
     def __init__(self) -> None:
-        self._queue: deque[tuple[Predictor, Query, asyncio.Future[Float32Array]]] = deque()
+        self._queue: deque[tuple[PaymentPredictor, Query, asyncio.Future[Float32Array]]] = deque()
         self._large_query_count = 0
 
-    async def score_query(self, predictor: Predictor, query: Query) -> Float32Array:
+    async def score_query(self, predictor: PaymentPredictor, query: Query) -> Float32Array:
         """Return the scores of `query`, or raise `UnavailableError` at once under overload."""
         is_large = len(query.rows) > _MAX_BATCH_ROW_COUNT
         count = self._large_query_count if is_large else len(self._queue)
@@ -151,7 +151,7 @@ class QueryScheduler:
             try:
                 rows = np.array(query.rows)
                 return sum_fraud_classes(
-                    await asyncio.to_thread(predictor.predict_probabilities, rows)
+                    await asyncio.to_thread(predictor.predictor.predict_probabilities, rows)
                 )
             finally:
                 self._large_query_count -= 1

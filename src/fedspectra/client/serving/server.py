@@ -222,7 +222,7 @@ class ScoreServer:
         return math.nan if value is None else float(value)
 
     async def _score_query(self, state: ServingState, query: Query) -> list[schema.AccountScore]:
-        scores = await self._scheduler.score_query(state.scorer.predictor, query)
+        scores = await self._scheduler.score_query(state.predictor, query)
         return [*map(schema.AccountScore, query.account_ids, scores.tolist())]
 
     def _send_scores(

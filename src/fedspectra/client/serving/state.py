@@ -25,6 +25,7 @@ from fedspectra.client.serving.queries import (
 )
 from fedspectra.client.serving.schema import Payment
 from fedspectra.graph.version import Graph
+from fedspectra.learning.payments import PaymentPredictor
 from fedspectra.learning.window import Window, estimate_window
 from fedspectra.protocol.errors import StorageError, UnavailableError
 from fedspectra.tables import BankSource, TableOptions
@@ -38,6 +39,7 @@ class ServingState:
 
     graph: Graph
     scorer: AccountScorer
+    predictor: PaymentPredictor
     window: Window | None
     delivered_at: float | None = None
     """The Unix time of the newest transfer file, if it is known."""
@@ -106,25 +108,28 @@ class StateFollower:
         graph, examples = current.graph, current.derived.examples
         epoch = self._epochs.get_epoch(graph, examples, model_version)
         scorer = AccountScorer(graph, model_version, examples, self._directory, epoch)
-        self._warm_up(scorer)
-        return ServingState(graph, scorer, estimate_window(graph))
+        state = ServingState(
+            graph, scorer, PaymentPredictor(scorer.predictor), estimate_window(graph)
+        )
+        self._warm_up_state(state)
+        return state
 
-    def _warm_up(self, scorer: AccountScorer) -> None:
+    def _warm_up_state(self, state: ServingState) -> None:
         """Build the graph's indexes and load the kernels, which no request should wait for.
 
         Numba compiles a kernel for each memory layout, and one payment has another than a batch.
         """
-        graph = scorer.graph
+        graph = state.graph
         rows = np.linspace(0, graph.account_count - 1, _WARM_UP_COUNT, dtype=np.int64)
         ids, nodes = graph.read_account_ids(rows[:1]), graph.account_nodes[rows]
         queries = [
             Query([], [row], (node, graph.node_count))
             for row, node in zip(rows, nodes, strict=True)
         ]
-        score_queries(scorer.predictor, queries)
+        score_queries(state.predictor, queries)
         if self.current is None:
             query = create_payment_query(graph, None, Payment(ids[0], ids[0]), self._options)
-            score_queries(scorer.predictor, [query])
-            scorer.score_rows(rows)
+            score_queries(state.predictor, [query])
+            state.scorer.score_rows(rows)
             compute_requested_keys(ids.cast(pl.String), self._options)
         create_account_query(graph, [ids[0]], self._options)
