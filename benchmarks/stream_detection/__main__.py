@@ -36,6 +36,8 @@ PRINTED_RATES = {
     "caught_running_feeds": "without stopped feeds",
     "in_time": "in time",
     "faulty_rounds_flagged": "faulty rounds flagged",
+    "faulty_rows_trusted": "faulty rows at a trust above 0.5",
+    "flagged_an_hour_later": "still flagged an hour later",
     "rounds_between_faults_flagged": "between faults",
     "healthy_rounds_flagged": "healthy",
     "healthy_deliveries_distrusted": "healthy deliveries with trust below 0.5",

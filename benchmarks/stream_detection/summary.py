@@ -54,6 +54,17 @@ def collect_outcomes(run: BankRun) -> Outcomes:
         for name in ("in_time", f"in_time_{group}"):
             outcomes[name].append(is_in_time)
         outcomes["faulty_rounds_flagged"] += run.flags[first : last + 1]
+        if run.trusts:
+            # The changed rows are taken to be spread like the delivered ones, or else evenly.
+            weights = np.array(run.row_counts[first : last + 1]) * (np.arange(first, last + 1) > 0)
+            is_trusted = np.array(run.trusts[first : last + 1]) > 0.5
+            trusted_share = float(np.average(is_trusted, weights=weights + 1e-9))
+            row_count = fault.changed_row_count if first else fault.rate * weights.sum()
+            outcomes["faulty_rows"].append(row_count)
+            outcomes["faulty_rows_trusted"].append(trusted_share * row_count)
+        deadline = last + 1 + GRACE_STEP_COUNT
+        if flags[last] and deadline < len(flags) and is_healthy[deadline]:
+            outcomes["flagged_an_hour_later"].append(bool(flags[last : deadline + 1].all()))
         deadline = last + 1 + max(allowed_delay, GRACE_STEP_COUNT)
         is_followed = any(last < other.first_step <= deadline for other in run.true_incidents)
         if flags[last] and deadline < len(flags) and not is_followed:
@@ -100,6 +111,8 @@ def summarize_outcomes(outcomes_by_bank: Iterable[Outcomes]) -> dict:
             pooled[name] += values
     bank_days = len(pooled["healthy_rounds_flagged"]) / SLOTS_PER_DAY
     false_count = len(pooled["false_alarm_steps"])
+    if faulty_row_count := sum(pooled.pop("faulty_rows", [])):
+        pooled["faulty_rows_trusted"] = [sum(pooled["faulty_rows_trusted"]) / faulty_row_count]
     return {
         "healthy_bank_days": round(bank_days),
         "false_alarms": false_count,

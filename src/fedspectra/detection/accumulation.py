@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
-from fedspectra.detection.accumulator import Accumulator, add_score
+from fedspectra.detection.accumulator import Accumulator, add_score, record_pause
 from fedspectra.detection.agreement import end_recovering_alarms, is_explained, record_agreement
 from fedspectra.detection.cursor import advance_cursor, find_first_uncounted
 from fedspectra.detection.incidents import Finding, get_open_incident, update_incidents
@@ -86,11 +86,14 @@ def add_interval(
         statistic, accumulator = STATISTICS.get(name), bank.accumulators.get(name)
         if statistic is None or statistic.source != source:
             continue
+        weighted = interval
         if (score := interval.scores.get(name)) is None:
             # A missing score ends no alarm, but a dip fades without new evidence.
             if accumulator and accumulator.is_alarmed:
                 continue
             score = Score(0.0)
+            if not statistic.is_supporting:
+                weighted = replace(interval, weight=PARAMETERS.unscored_weight * interval.weight)
         elif is_explained(bank, statistic, interval):
             score = Score(-statistic.max_deviation)
         elif statistic.has_common_mode:
@@ -102,7 +105,7 @@ def add_interval(
                     score, deviation=(1 - share) * min(score.deviation, statistic.max_deviation)
                 )
         threshold = context.get_threshold(name)
-        accumulator = add_score(accumulator, statistic, threshold, score, interval)
+        accumulator = add_score(accumulator, statistic, threshold, score, weighted)
         if accumulator:
             bank.accumulators[name] = accumulator
         else:
@@ -113,7 +116,7 @@ def add_interval(
     recovered_at = _end_recovered_alarms(bank)
     for name, level in _compute_levels(bank.accumulators, context).items():
         if level >= 1 and not STATISTICS[name].is_supporting:
-            bank.accumulators[name] = replace(bank.accumulators[name], is_alarmed=True)
+            _raise_alarm(bank, name)
     is_alarmed = any(accumulator.is_alarmed for accumulator in bank.accumulators.values())
     if is_alarmed or get_open_incident(bank.incidents):
         findings = [*list_findings(bank, context), *other_findings]
@@ -143,6 +146,18 @@ def list_findings(bank: BankState, context: RoundContext) -> list[Finding]:
         )
         findings.append(finding)
     return findings
+
+
+def _raise_alarm(bank: BankState, name: str) -> None:
+    """Make the accumulator `name` alarmed, with the pause since a recent alarm of the stream's."""
+    if (accumulator := bank.accumulators[name]).is_alarmed:
+        return
+    ends = [each.ended_at for each in bank.incidents if each.ended_at and name in each.evidence]
+    if ends and accumulator.started_at and STATISTICS[name].source == STREAM_SOURCE:
+        seconds = accumulator.started_at - ends[-1]
+        if seconds <= PARAMETERS.max_recurrence_seconds:
+            accumulator = record_pause(accumulator, seconds / SLOT_SECONDS)
+    bank.accumulators[name] = replace(accumulator, is_alarmed=True)
 
 
 def _record_faulty_slot_count(bank: BankState, now: int | None) -> None:
@@ -178,7 +193,7 @@ def _end_recovered_alarms(bank: BankState) -> int | None:
         return None
     times = []
     for statistic, accumulator in accumulators:
-        if accumulator.recovery >= statistic.closing_slots:
+        if accumulator.has_recovered(statistic):
             bank.accumulators.pop(statistic.name, None)
             times.append(accumulator.recovered_at)
             if statistic.source == SLOT_SOURCE:

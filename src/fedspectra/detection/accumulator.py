@@ -5,7 +5,7 @@ from msgspec.structs import replace
 from fedspectra.detection.parameters import PARAMETERS
 from fedspectra.detection.statistic import Statistic
 from fedspectra.protocol.base import Message
-from fedspectra.protocol.evidence import SLOT_SECONDS, Interval, Score
+from fedspectra.protocol.evidence import SLOT_SECONDS, STREAM_SOURCE, Interval, Score
 
 _EPSILON = 1e-9
 """Keeps every sum finite and every divisor positive, whatever a bank reports."""
@@ -13,6 +13,14 @@ _EPSILON = 1e-9
 
 class Accumulator(Message, frozen=True, kw_only=True, omit_defaults=True):
     """The evidence of one statistic since its total was last 0."""
+
+    longest_pause: float = 0.0
+    """The most healthy slots after which the fault has returned, so that it is intermittent."""
+
+    def has_recovered(self, statistic: Statistic) -> bool:
+        """Return whether the fault has been absent for longer than a pause of it would last."""
+        pause_limit = PARAMETERS.pause_multiple * self.longest_pause
+        return self.recovery >= max(statistic.closing_slots, pause_limit)
 
     first_snapshot: int
     started_at: int | None
@@ -59,6 +67,8 @@ def add_score(
     rate = 1.0 if statistic.is_verdict else rate
     rate_sum = accumulator.rate_sum + rate_weight * rate
     rate_weight += accumulator.rate_weight
+    if statistic.source == STREAM_SOURCE and deviation >= PARAMETERS.max_fault_deviation:
+        accumulator, recovery = record_pause(accumulator, accumulator.recovery), 0.0
     return replace(
         accumulator,
         total=min(accumulator.total + increment, max_total),
@@ -70,6 +80,12 @@ def add_score(
         recovery=recovery,
         recovered_at=accumulator.recovered_at if accumulator.recovery else interval.start_time,
     )
+
+
+def record_pause(accumulator: Accumulator, slot_count: float) -> Accumulator:
+    """Return `accumulator` for a fault that has returned after `slot_count` healthy slots."""
+    slot_count = min(slot_count, PARAMETERS.max_pause_slot_count)
+    return replace(accumulator, longest_pause=max(accumulator.longest_pause, slot_count))
 
 
 def restart_accumulator(

@@ -28,6 +28,14 @@ class Parameters(msgspec.Struct, frozen=True, kw_only=True):
     """The level at which a total stops growing. A supporting one stops at 1."""
     max_fault_deviation: float = 4.0
     """A deviation above half of this is never evidence that a fault has ended."""
+    pause_multiple: float = 3.0
+    """An intermittent fault ends after this multiple of its longest pause, in healthy slots."""
+    max_pause_slot_count: float = 12.0
+    """A longer pause counts as this one."""
+    max_recurrence_seconds: int = 10_800
+    """An alarm within this time of the end of one of the same statistic follows a pause."""
+    unscored_weight: float = 0.1
+    """Scales an interval's weight for a statistic without a score, unless it is supporting."""
     support_limit: float = 0.5
     """The lowest factor by which supporting statistics scale trust, and the other thresholds."""
     side_effect_share: float = 0.4

@@ -9,8 +9,10 @@ class StreamParameters(NamedTuple):
     # Standardization.
     backtest_level: float = 0.45
     """Errors are widened until the history accumulates at most this share of a threshold."""
-    min_exposed_slot_count: int = 100
+    min_exposed_slot_count: int = 72
     """The slots with a score from which a statistic has a usual rate."""
+    min_pooled_row_count: int = 10
+    """Consecutive slots have one score until they have this many rows."""
     stratum_memory: float = 0.85
     """The weight of the earlier slots in the moving average of a stratum's deviation."""
     max_stratum_excess: float = 2.5
@@ -121,7 +123,7 @@ class StreamParameters(NamedTuple):
     max_median_id_gap: int = 40
     """Ids with a larger median difference are no counter."""
     max_id_gap_multiple: int = 8
-    """A difference beyond this multiple of the median is a jump of the counter."""
+    """A difference counts as at most this multiple of the median."""
     min_late_id_share: float = 0.01
     """Gaps are measured after the longest delay that this share of the ids has."""
     batch_id_error: float = 0.2

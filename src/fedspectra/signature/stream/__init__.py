@@ -6,6 +6,7 @@
     rows, counter           each row's relation to earlier rows
     traffic, panel          the models that several statistics share: volume, and busy slices
     measures                one class per statistic: its fit, and its sums per slot
+    pooling                 those sums over several slots, where rows are few
     profile                 a bank's fitted measures and models
     baseline                sums to deviations, with errors that a backtest has widened
     scoring                 those steps for one batch of rows, which may have to wait for more

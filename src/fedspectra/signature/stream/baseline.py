@@ -34,8 +34,6 @@ SUMMARY_DTYPE = np.dtype(
 Summaries = NDArray[np.void]
 """An array of `SUMMARY_DTYPE`, in slot order."""
 
-_MIN_ROW_COUNTS = np.array([each.min_row_count for each in MEASURE_TYPES])
-_MIN_ROUTINE_ROW_COUNTS = np.array([each.min_routine_row_count for each in MEASURE_TYPES])
 _ONSET_MARGIN = 3 * SLOT_SECONDS
 _SEGMENT_COUNT = 6
 _BLOCK_SLOT_COUNT = 6
@@ -121,9 +119,6 @@ def create_summaries(rows: Rows, moments: Mapping[str, Moments]) -> Summaries:
         ages[:, index] = np.maximum(values.age, 0)
         for field, value in enumerate(values[:3]):
             target[index, field, strata] = value
-    has_few_rows = rows.row_counts[:, None] < _MIN_ROW_COUNTS
-    has_few_rows |= rows.routine_counts[:, None] < _MIN_ROUTINE_ROW_COUNTS
-    summaries["moments"][has_few_rows] = 0
     return summaries
 
 

@@ -14,7 +14,7 @@ from fedspectra.graph.version import Graph
 from fedspectra.protocol.evidence import SLOT_SECONDS, SLOTS_PER_DAY, FeedStatus, Interval
 from fedspectra.protocol.incident import Incident
 from fedspectra.signature.feed.gaps import RowActivity
-from fedspectra.signature.feed.schedule import NO_OBSERVATION
+from fedspectra.signature.feed.schedule import NO_OBSERVATION, FeedObservation
 from fedspectra.signature.stream.arrivals import Arrivals, Batch
 from fedspectra.signature.stream.baseline import MIN_HISTORY_SLOT_COUNT, find_healthy_slots
 from fedspectra.signature.stream.reader import History, ReadPlan, RowReader, UnscoredRows
@@ -262,13 +262,12 @@ class StreamMonitor:
                 for measure in self.state.profile.measures:
                     measure.skip_time()
                 self.state.clock = self.state.clock._replace(time=batch.start)
-            is_due = self._unscored.times <= batch.end
-            rows = self._unscored.select_rows(is_due)
+            rows, is_due = self._unscored, self._unscored.times <= batch.end
             # The future-dated rows count with the last batch, which is as recent as their delivery.
             future = self._untested if len(batches) == 1 else None
             scored = score_batch(self.state, self._reader, graph, rows, batch, incidents, future)
             if scored and not is_final:
-                index = _find_first_open_slot(scored, arrivals.find_open_start(self.observation))
+                index = _find_first_open_slot(scored, arrivals, self.observation)
                 if index is not None:
                     self._reader.index.roll_back()
                     if index == 0:
@@ -301,8 +300,7 @@ class StreamMonitor:
         """Return whether the slots that wait have wrong rows that would open an incident."""
         if get_open_incident(incidents):
             return False
-        rows = self._unscored.select_rows(self._unscored.times <= arrivals.end)
-        batch = Batch(arrivals.end)
+        rows, batch = self._unscored, Batch(arrivals.end)
         scored = score_batch(
             self.state, self._reader, graph, rows, batch, incidents, self._untested
         )
@@ -341,17 +339,19 @@ def _is_short(scored: ScoredBatch) -> bool:
     return bool(is_brief and is_small and not has_wrong_rows(scored.deviations.values)[0])
 
 
-def _find_first_open_slot(scored: ScoredBatch, open_start: float) -> int | None:
-    """Return the index of the first slot of `scored` that must wait for more rows, if any.
-
-    Only slots that end after the data time `open_start` can receive any.
-    """
-    is_open = scored.edges[1:] > open_start
+def _find_first_open_slot(
+    scored: ScoredBatch, arrivals: Arrivals, observation: FeedObservation
+) -> int | None:
+    """Return the index of the first slot of `scored` that must wait for more rows, if any."""
+    is_open = scored.edges[1:] > arrivals.find_open_start(observation)
     if not is_open[-1]:
         return None
     if _is_short(scored):
         return 0
-    indices = np.flatnonzero(is_open & scored.is_incomplete)
+    is_incomplete = scored.is_incomplete
+    if (backlog := arrivals.backlog) and backlog.is_open(arrivals.end, observation):
+        is_incomplete = is_incomplete | (scored.has_deficit & (scored.edges[:-1] < backlog.end))
+    indices = np.flatnonzero(is_open & is_incomplete)
     if not len(indices) or scored.edges[-1] == scored.edges[0]:
         return None
     if scored.rows.slot_indices[0] < indices[0]:

@@ -19,6 +19,7 @@ from fedspectra.signature.stream.measures.base import (
     SlotFeatures,
 )
 from fedspectra.signature.stream.panel import Panel, Silence
+from fedspectra.signature.stream.pooling import Pool
 from fedspectra.signature.stream.reader import History, ReadPlan
 from fedspectra.signature.stream.rows import Rows
 from fedspectra.signature.stream.sample import Sample
@@ -45,6 +46,7 @@ class Profile(msgspec.Struct, kw_only=True):
     scheduled_hours: tuple[int, ...]
     """Future-dated rows at these hours of the day are routine, and not tested for new pairs."""
     closed_hours: ClosedHours
+    pool: Pool = msgspec.field(default_factory=Pool)
 
     @classmethod
     def fit(
@@ -112,11 +114,15 @@ class Profile(msgspec.Struct, kw_only=True):
 
         If `is_future`, they are those of `describe_future_rows`, which only some statistics test.
         """
-        return {
+        by_name = {
             each.statistic.name: moments
             for each in self.measures
             if (each.tests_future_rows or not is_future) and (moments := each.measure_slots(slots))
         }
+        if is_future:
+            return Pool().add_slots(slots.rows, by_name, is_final=True)[1]
+        self.pool, by_name = self.pool.add_slots(slots.rows, by_name)
+        return by_name
 
     def describe_future_rows(self, future: Rows, live: SlotFeatures) -> SlotFeatures:
         """Return the features of one slot of `future`-dated rows that came with `live`."""

@@ -24,6 +24,7 @@ from fedspectra.signature.stream.baseline import create_summaries, find_healthy_
 from fedspectra.signature.stream.measures import STATISTIC_INDICES
 from fedspectra.signature.stream.measures.base import Conditions
 from fedspectra.signature.stream.measures.gaps import IdGaps
+from fedspectra.signature.stream.pooling import Pool
 from fedspectra.signature.stream.reader import ReadPlan, RowReader
 from fedspectra.signature.stream.report import create_intervals, predict_alarms
 from fedspectra.signature.stream.sample import Sample, draw_sample, hash_columns, hash_payments
@@ -289,6 +290,7 @@ class _Period:
             return 1.0
         profile, edges = state.profile.copy(), history.rows.slots.edges
         profile.silence.close_slices(True)
+        profile.pool = Pool()
         if self.incident.kind != "drop" and IdGaps.statistic.name not in self.incident.evidence:
             # Wrong rows can have had ids of their own, which their deletion leaves as gaps.
             profile.measures = [each for each in profile.measures if not isinstance(each, IdGaps)]

@@ -50,6 +50,8 @@ class ScoredBatch:
     is_incomplete: BoolArray
     """Per slot: whether rows that are still to come may explain its deviations. A score cannot be
     withdrawn, so such a slot waits until its rows would be too late."""
+    has_deficit: BoolArray
+    """Per slot: whether it lacks rows, also if the slots before it did."""
 
     @property
     def edges(self) -> Float64Array:
@@ -102,11 +104,13 @@ def score_batch(
     incidents: Sequence[Incident],
     future: UnscoredRows | None = None,
 ) -> ScoredBatch | None:
-    """Score the rows `unscored` as `batch`, or return None if none has a sampled pair.
+    """Score the rows of `unscored` in `batch`, or return None if none has a sampled pair.
 
     The future-dated rows `future` count for its deviations, but not for later baselines.
     `state` is not changed. To discard the result, call `reader.index.roll_back`.
     """
+    is_due = unscored.times <= batch.end
+    unscored, waiting_rows = unscored.select_rows(is_due), unscored.rows[~is_due]
     if not len(unscored.rows):
         reader.index.begin_transaction()
         return None
@@ -123,6 +127,10 @@ def score_batch(
         has_new_accounts=graph.account_count > PARAMETERS.max_account_growth * state.account_count,
         delivered_row_count=batch.row_count,
     )
+    if len(waiting_rows):
+        keys = graph.read_transfers(waiting_rows, ("transfer_key",)).transfer_key
+        if keys is not None:
+            conditions = conditions._replace(waiting_ids=keys.view(np.int64))
     features = profile.describe_slots(
         sample, rows, conditions, np.zeros(rows.slots.count, np.bool_)
     )
@@ -154,7 +162,8 @@ def score_batch(
     is_recent[:, state.lasting_deficits] = False
     if rows.is_current.any():
         state.lasting_deficits = np.flatnonzero(is_deficit[-1]).tolist()
-    return ScoredBatch(rows, deviations, state, is_recent.any(axis=1) & ~has_wrong_rows(values))
+    is_incomplete, has_deficit = np.any([is_recent, is_deficit], axis=2) & ~has_wrong_rows(values)
+    return ScoredBatch(rows, deviations, state, is_incomplete, has_deficit)
 
 
 def has_wrong_rows(deviations: Float64Array) -> BoolArray:

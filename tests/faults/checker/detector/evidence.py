@@ -43,6 +43,7 @@ class Accumulator:
     is_alarmed: bool = False
     recovery: float = 0
     recovered_at: int | None = None
+    pause: float = 0
 
 
 @dataclass
@@ -107,15 +108,20 @@ class EvidenceRecord:
                 interval["snapshot"], start_time and start_time - 300 * age
             )
             self.accumulators[name] = accumulator
-            _add_score(accumulator, statistic, current.factor, interval, (z, error, rate))
-            accumulator.slot_count += interval.get("weight", 1)
+            weight = interval.get("weight", 1)
+            if name not in scores and "supporting" not in statistic.marks:
+                weight *= 0.1
+            weighted = interval | {"weight": weight}
+            _add_score(accumulator, statistic, current.factor, weighted, (z, error, rate))
+            accumulator.slot_count += weight
             if accumulator.total <= 0:
                 del self.accumulators[name]
         if source == "reconciliation":
             self._record_agreement(scores, end_time)
         ended_at = self._delete_recovered()
         for finding in self.list_findings(current):
-            self.accumulators[finding.name].is_alarmed |= finding.level >= 1
+            if finding.level >= 1 and not finding.is_alarmed:
+                self._raise_alarm(finding.name)
         ended_at = interval.get("end_time") if ended_at is None else ended_at
         self.update_incident(self.list_findings(current) + others, ended_at)
 
@@ -138,13 +144,21 @@ class EvidenceRecord:
             changes = {"scores": scores, "weight": weight}
             self.add_interval(stopped, interval | changes, current, others)
 
+    def _raise_alarm(self, name: str) -> None:
+        accumulator = self.accumulators[name]
+        accumulator.is_alarmed = True
+        ends = [each.ended_at for each in self.incidents if name in each.names and each.ended_at]
+        if STATISTICS[name].source == "stream" and ends and accumulator.started_at:
+            seconds = accumulator.started_at - ends[-1]
+            accumulator.pause = clip_value(seconds / 300, 0, 12) if seconds <= 10_800 else 0
+
     def _delete_recovered(self) -> int | None:
         """Return the latest `recovered_at` of the deleted accumulators."""
         items, times = sorted(self.accumulators.items()), set()
         if any("verdict" in STATISTICS[name].marks and not each.is_alarmed for name, each in items):
             return None
         for name, each in items:
-            if each.recovery >= STATISTICS[name].closing_slots:
+            if each.recovery >= max(STATISTICS[name].closing_slots, 3 * each.pause):
                 self.accumulators.pop(name, None)
                 times.add(each.recovered_at)
                 if STATISTICS[name].source == "reconciliation":
@@ -262,7 +276,10 @@ def _add_score(accumulator: Accumulator, statistic, factor: float, interval: dic
     if accumulator.is_alarmed:
         expected = min(accumulator.rate / error, 4) if error and accumulator.rate else 4
         gain = clip_value(expected * (expected / 2 - z) / 2, -3, 1)
-        step, accumulator.recovery = max(step, 0), max(accumulator.recovery + weight * gain, 0)
+        step, recovery = max(step, 0), max(accumulator.recovery + weight * gain, 0)
+        if statistic.source == "stream" and min(z, limit) >= 4:
+            accumulator.pause, recovery = clip_value(accumulator.recovery, accumulator.pause, 12), 0
+        accumulator.recovery = recovery
     ceiling = statistic.threshold * factor * (1 if "supporting" in statistic.marks else 4)
     accumulator.total = min(accumulator.total + step, ceiling)
     accumulator.rate_sum += weight / (error or 1) * (rate or min(z * error, 1))

@@ -8,7 +8,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.arrays import BoolArray, Float64Array
+from fedspectra.arrays import BoolArray, Float64Array, Int64Array
 from fedspectra.detection.statistic import Statistic
 from fedspectra.signature.stream.panel import SliceActivity
 from fedspectra.signature.stream.rows import Rows
@@ -56,6 +56,8 @@ class Conditions(NamedTuple):
     """The share of the lookback's true rows that faults have removed or replaced."""
     delivered_row_count: int | None = None
     """The rows of the delivery that ends with these slots, if one does."""
+    waiting_ids: Int64Array = np.empty(0, np.int64)
+    """The transfer ids of the delivered rows that belong to later slots."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -100,7 +102,7 @@ class Measure(msgspec.Struct, kw_only=True, tag=True):
     """Its name, meaning, fault kind, advice and alarm, which the coordinators import too."""
     min_row_count: ClassVar[int] = 0
     min_routine_row_count: ClassVar[int] = 0
-    """A slot with fewer rows, or fewer routine ones, has no score."""
+    """Either pools its slots. A `Pool` with fewer rows, or routine ones, has no score."""
     tests_future_rows: ClassVar[bool] = False
     """Whether it also counts future-dated rows, at their delivery. It then assigns no field."""
     is_delivery_defect: ClassVar[bool] = False
@@ -133,3 +135,32 @@ class Measure(msgspec.Struct, kw_only=True, tag=True):
         An alarm ends only on scores, so such a statistic must not abstain.
         """
         return cls.statistic.name in slots.conditions.alarms
+
+
+class ReversalMeasure(Measure):
+    """Counts the routine rows whose direction is the opposite of the usual one."""
+
+    min_routine_row_count = MIN_ROW_COUNT
+
+    forward_share: float = 0.0
+    """The usual share of the routine rows that are tested, and have their usual direction."""
+
+    @classmethod
+    def fit(cls, history: SlotFeatures) -> Self | None:
+        rows, (is_reversed, is_tested) = history.rows, cls.select_rows(history)
+        is_used = history.is_healthy[rows.slot_indices] & rows.is_routine & rows.has_lookback
+        return cls(float(np.sum(is_used & is_tested & ~is_reversed) / max(is_used.sum(), 1)))
+
+    def measure_slots(self, slots: SlotFeatures) -> Moments | None:
+        masks = self.select_rows(slots)
+        total, exposure = (slots.sum_by_stratum(slots.rows.is_routine & each) for each in masks)
+        # Salaries come from accounts that usually receive. But a surge removes no rows, so it does
+        # not explain that those of the usual direction are missing.
+        usual_counts = np.maximum(self.forward_share * slots.traffic.usual_counts, 1)
+        factors = np.minimum(3 * ((exposure - total).sum(axis=0) + 1) / usual_counts, 1)
+        return slots.add_surge_variance(Moments(total, exposure), factors)
+
+    @staticmethod
+    def select_rows(slots: SlotFeatures) -> tuple[BoolArray, BoolArray]:
+        """Return which rows of `slots` are reversed, and which could be recognized as such."""
+        raise NotImplementedError

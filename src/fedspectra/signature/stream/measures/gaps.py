@@ -20,6 +20,8 @@ from fedspectra.signature.stream.sample import ID_BLOCK_BITS
 _MAX_DELAY = 8
 """The slots by which an id can arrive after a higher one, and still leave no gap."""
 _KEPT_SLOT_COUNT = 2 * _MAX_DELAY
+_MIN_KEPT_ID_COUNT = 4096
+"""The recent ids are those of `_KEPT_SLOT_COUNT` slots, and at least this many."""
 _LATENESS_MEMORY = 0.99
 _CONTEXT_COUNT = 40
 """Distinct timestamps on each side of a time gap from which the local rate is estimated."""
@@ -33,97 +35,141 @@ _MAX_GAP_DEVIATION = 6.0
 class IdGaps(Measure):
     """Estimates the lost rows from the gaps between ids that are one or several counters.
 
-    Rows are not exported in the order of their ids. So the gap before an id is measured only some
-    slots after its arrival, once the feed's usual lateness has passed.
+    Neither the exports nor the timestamps follow the order of the ids. So the gap before an id is
+    measured among all recent ids, and only once the feed's usual lateness has passed.
     """
 
     statistic = stream_statistics.ID_GAPS
     min_row_count = MIN_ROW_COUNT
 
-    max_gap: float
-    mean_gap: float
-    gap_variance: float
-    batch_row_count: float
+    max_gap: float = math.inf
+    """A larger gap counts as this one, because it may be a jump of the counter."""
+    mean_gap: float = 1.0
+    gap_variance: float = 0.0
+    batch_row_count: float = math.inf
     """A slot with more rows is a batch, which may use ids in its own way."""
-    ids: Int64Array
+    ids: Int64Array = msgspec.field(default_factory=lambda: np.empty(0, np.int64))
     """The recent ones, sorted and distinct."""
-    ages: Int64Array
+    ages: Int64Array = msgspec.field(default_factory=lambda: np.empty(0, np.int64))
     """Per id: the slots since it arrived."""
-    late_counts: Float64Array
+    pending_ids: Int64Array = msgspec.field(default_factory=lambda: np.empty(0, np.int64))
+    """Those of `ids` whose gap is still to be measured."""
+    late_counts: Float64Array = msgspec.field(default_factory=lambda: np.zeros(_MAX_DELAY))
     """Decaying counts of ids, by the slots that they arrived after the next higher id."""
-    measured_age: int = 0
-    """The ids from this age on have been measured."""
 
     @classmethod
     def fit(cls, history: SlotFeatures) -> Self | None:
         """Describe the ids of `history`, or return None if they are not a counter."""
-        ids, slot_indices, _ = _list_ids(history)
-        keys = np.sort((slot_indices << 44 | ids & (1 << 44) - 1)[history.is_healthy[slot_indices]])
-        gaps = np.diff(keys)[(keys[1:] > keys[:-1]) & (keys[1:] ^ keys[:-1] < 1 << ID_BLOCK_BITS)]
+        slot_indices, gaps, _ = cls()._measure_gaps(history)
+        gaps, id_count = gaps[history.is_healthy[slot_indices]], history.sample.has_sampled_id.sum()
         if (
-            len(gaps) < 0.25 * len(ids) + 100
+            len(gaps) < 0.25 * id_count + 100
             or (median := np.median(gaps)) > PARAMETERS.max_median_id_gap
         ):
             return None
-        gaps = gaps[gaps <= PARAMETERS.max_id_gap_multiple * median]
+        gaps = gaps.clip(max=(max_gap := float(PARAMETERS.max_id_gap_multiple * median)))
         return cls(
-            max_gap=float(PARAMETERS.max_id_gap_multiple * median),
+            max_gap=max_gap,
             mean_gap=float(gaps.mean()),
             gap_variance=float(gaps.var()),
-            batch_row_count=4 * len(ids) / history.rows.slots.count,
-            ids=ids[:0],
-            ages=ids[:0],
-            late_counts=np.zeros(_MAX_DELAY),
+            batch_row_count=float(4 * id_count / history.rows.slots.count),
         )
 
     def reset_runs(self) -> None:
-        self.ids, self.ages, self.measured_age = self.ids[:0], self.ages[:0], 0
+        self.ids = self.ages = self.pending_ids = self.ids[:0]
 
     def measure_slots(self, slots: SlotFeatures) -> Moments | None:
-        (ids, slot_indices, is_current), slot_count = _list_ids(slots), slots.rows.slots.count
-        # An id that is later than the recent ones fills a gap that has been counted.
-        backfill_count = np.count_nonzero(~is_current)
-        ids, slot_indices, chunks = ids[is_current], slot_indices[is_current], []
-        for first in range(0, slot_count, _KEPT_SLOT_COUNT):
-            count = min(_KEPT_SLOT_COUNT, slot_count - first)
-            rows = slice(*slot_indices.searchsorted([first, first + count]))
-            chunks.append(self._add_ids(ids[rows], first + count - 1 - slot_indices[rows], count))
-        gap_sums, counts, filled_counts = np.concatenate(chunks, axis=1)
-        filled_counts[0] += backfill_count
+        slot_indices, gaps, filled_counts = self._measure_gaps(slots)
+        gap_sums = np.bincount(slot_indices, gaps.clip(max=self.max_gap), len(filled_counts))
+        counts = np.bincount(slot_indices, minlength=len(filled_counts)).astype(np.float64)
         variance = counts * self.gap_variance / self.mean_gap**2 + filled_counts**2
         variance += (PARAMETERS.batch_id_error * np.maximum(counts - self.batch_row_count, 0)) ** 2
         missing_counts = gap_sums / self.mean_gap - counts - filled_counts
         # Ids go missing in runs, such as those of one rejected file.
         return Moments(missing_counts, counts, variance + np.maximum(missing_counts, 0))
 
-    def _add_ids(self, new_ids: Int64Array, new_ages: Int64Array, slot_count: int) -> Float64Array:
-        """Advance by `slot_count` slots. Return `[3, slot_count]`: the sum of the gaps that became
-        due, their number, and the number of `new_ids` in gaps that had been measured."""
-        self.ids, sources = np.unique(np.concatenate([self.ids, new_ids]), return_index=True)
-        ages = np.concatenate([self.ages + slot_count, new_ages])[sources]
-        measured_age, gaps = self.measured_age + slot_count, np.diff(self.ids)
-        is_close = (self.ids[1:] ^ self.ids[:-1]).view(np.uint64) < 1 << ID_BLOCK_BITS
-        is_close &= gaps <= self.max_gap
+    def _measure_gaps(self, slots: SlotFeatures) -> tuple[Int64Array, Int64Array, Float64Array]:
+        """Add the ids of `slots`. Return the slot and the size of each gap that became due, and
+        each slot's number of ids in gaps that had been measured.
 
-        is_new = is_close & (ages[:-1] < slot_count)
-        lateness = np.maximum(ages[1:] - ages[:-1], 0)[is_new]
+        A counter may wrap, so a history is added in chunks of the size of the recent ids.
+        """
+        (ids, slot_indices, is_current), slot_count = _list_ids(slots), slots.rows.slots.count
+        offsets, bounds = slot_indices.searchsorted(np.arange(slot_count + 1)), [0]
+        while (first := bounds[-1]) < slot_count:
+            stop = int(offsets.searchsorted(offsets[first] + _MIN_KEPT_ID_COUNT))
+            bounds.append(min(max(stop, first + _KEPT_SLOT_COUNT), slot_count))
+        results, filled_counts = [], np.zeros(slot_count)
+        for first, stop, next_stop in zip(
+            bounds[:-1], bounds[1:], [*bounds[2:], slot_count], strict=True
+        ):
+            rows = slice(offsets[first], offsets[stop])
+            later_ids = np.append(ids[rows.stop : offsets[next_stop]], slots.conditions.waiting_ids)
+            filled_counts[first] = self._count_filling_ids(ids[rows], is_current[rows])
+            ages, gaps = self._add_ids(
+                ids[rows], stop - 1 - slot_indices[rows], is_current[rows], later_ids, stop - first
+            )
+            results.append([np.maximum(stop - 1 - ages, first), gaps])
+        due_slots, gaps = np.concatenate(results, axis=1)
+        return due_slots, gaps, filled_counts
+
+    def _add_ids(
+        self,
+        new_ids: Int64Array,
+        new_ages: Int64Array,
+        is_current: BoolArray,
+        later_ids: Int64Array,
+        slot_count: int,
+    ) -> tuple[Int64Array, Int64Array]:
+        """Advance by `slot_count` slots. Return the slots since each gap became due, and its size.
+
+        `later_ids` have been delivered with later timestamps, so they are not missing.
+        """
+        ids, sources = np.unique(np.concatenate([self.ids, new_ids]), return_index=True)
+        ages = np.concatenate([self.ages + slot_count, new_ages])[sources]
+        # The predecessor of a backfilled id may be older than the recent ids.
+        is_pending = np.concatenate([self._find_pending_ids(), is_current])[sources]
+        delivered_ids = np.sort(np.concatenate([ids, later_ids]), kind="stable")
+        gaps = _compute_gaps(delivered_ids)[delivered_ids.searchsorted(ids)]
+
         # Rows are sorted by time within a delivery, so a history shows no lateness.
         if slot_count < _KEPT_SLOT_COUNT:
+            lateness = np.diff(ages).clip(0)[(gaps[1:] > 0) & (ages[:-1] < slot_count)]
             new_counts = np.bincount(lateness, minlength=_MAX_DELAY)[:_MAX_DELAY]
             self.late_counts = _LATENESS_MEMORY * self.late_counts + new_counts
         is_common = self.late_counts > PARAMETERS.min_late_id_share * self.late_counts.sum()
         delay = 1 + int(np.flatnonzero(is_common).max(initial=0))
+        is_due = is_pending & (ages >= delay) & (gaps > 0)
 
-        is_due = is_close & (ages[1:] >= delay) & (ages[1:] < measured_age)
-        slot_indices = np.maximum(slot_count - 1 + delay - ages[1:][is_due], 0)
-        sums = np.zeros((3, slot_count))
-        sums[0] = np.bincount(slot_indices, gaps[is_due], slot_count)
-        sums[1] = np.bincount(slot_indices, minlength=slot_count)
-        sums[2, 0] = np.count_nonzero(is_new & (ages[1:] >= measured_age))
-        is_kept = ages < _KEPT_SLOT_COUNT
-        self.ids, self.ages = self.ids[is_kept], ages[is_kept]
-        self.measured_age = min(measured_age, delay)
-        return sums
+        max_age = int(np.bincount(ages).cumsum().searchsorted(_MIN_KEPT_ID_COUNT))
+        is_kept = ages < max(_KEPT_SLOT_COUNT, max_age + 1)
+        self.ids, self.ages = ids[is_kept], ages[is_kept]
+        self.pending_ids = ids[is_pending & (ages < delay)]
+        return ages[is_due] - delay, gaps[is_due]
+
+    def _find_pending_ids(self) -> BoolArray:
+        """Return whether each of `ids` is one of `pending_ids`."""
+        is_pending = np.zeros(len(self.ids), np.bool_)
+        is_pending[self.ids.searchsorted(self.pending_ids)] = True
+        return is_pending
+
+    def _count_filling_ids(self, new_ids: Int64Array, is_current: BoolArray) -> int:
+        """Return the number of `new_ids` in gaps that have been measured.
+
+        Unless it `is_current`, an id may be in a gap that is older than the recent ids.
+        """
+        successors = self.ids.searchsorted(new_ids)
+        is_measured = np.append(~self._find_pending_ids(), False)[successors]
+        is_in_gap = np.append(_compute_gaps(self.ids) > 0, False)[successors]
+        is_known = np.append(self.ids, 0)[successors] == new_ids
+        return int(np.count_nonzero(is_measured & (is_in_gap | ~is_current) & ~is_known))
+
+
+def _compute_gaps(ids: Int64Array) -> Int64Array:
+    """Return each of the sorted `ids` minus its predecessor, or 0 for the first of a block."""
+    gaps = np.zeros_like(ids)
+    gaps[1:] = np.diff(ids) * (np.diff(ids >> ID_BLOCK_BITS) == 0)
+    return gaps
 
 
 def _list_ids(features: SlotFeatures) -> tuple[Int64Array, Int64Array, BoolArray]:
