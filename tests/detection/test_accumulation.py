@@ -89,3 +89,26 @@ def test_bank_that_lost_its_log_resumes_at_the_time_of_the_cursor():
 
 def test_unknown_statistic_is_no_evidence():
     assert not accumulate(create_intervals([FAULTY] * 10, "retired")).accumulators
+
+
+def test_fault_with_growing_pauses_is_one_incident_that_ends_with_its_last_slot():
+    scores = [FAULTY] * 3
+    for pause in (4, 10, 25):
+        scores += [HEALTHY] * pause + [FAULTY]
+    (incident,) = accumulate(create_intervals(scores + [HEALTHY] * 96)).incidents
+    assert (incident.started_at, incident.ended_at) == (0, 300 * len(scores))
+
+
+def test_fault_that_returns_soon_after_its_incident_closed_then_stays_one_incident():
+    incidents = accumulate(create_intervals(([FAULTY] * 3 + [HEALTHY] * 12) * 8)).incidents
+    assert [each.is_open for each in incidents] == [False, True]
+
+
+def test_fault_that_returns_after_four_hours_ends_as_soon_as_the_first():
+    scores = [FAULTY] * 3 + [HEALTHY] * 48 + [FAULTY] * 3 + [HEALTHY] * 6
+    assert [each.is_open for each in accumulate(create_intervals(scores)).incidents] == [False] * 2
+
+
+def test_evidence_accumulates_across_slots_without_a_score_and_fades_without_any():
+    assert accumulate(create_intervals(([Score(3.0, 0.1)] + [{}] * 11) * 4)).incidents
+    assert not accumulate(create_intervals([Score(3.0, 0.1)] + [{}] * 72)).accumulators

@@ -66,7 +66,6 @@ def test_drop_that_becomes_weak_stays_an_incident(tmp_path):
     assert bank.run_steps(24, lambda rows: sample_share(rows, 0.93))[-1].flagged
 
 
-@expect_failure("K8: an `id_gaps` deviation under 2 counts as recovery")
 def test_weak_drop_with_counter_ids_stays_one_incident():
     rows = create_feed().transfers.with_columns(transfer_id=pl.int_range(1, pl.len() + 1))
     drop_percent = pl.when(STEP > 24).then(4).when(STEP > 12).then(65).otherwise(0)

@@ -75,3 +75,17 @@ def test_return_from_a_shift_back_is_no_pause_and_ends_the_incident_there(tmp_pa
     corrected_at = bank.time
     (incident,) = bank.run_steps(20)[-1].incidents
     assert incident.kind == "time_shift" and 0 <= incident.ended_at - corrected_at <= 1800
+
+
+def test_pause_that_interrupts_a_draining_backlog_is_no_incident(tmp_path):
+    bank = RunningBank(tmp_path, step_count=144)
+    bank.run_steps(12)
+    bank.run_steps(20, pl.DataFrame.clear)
+    bank.run_steps(2)
+    bank.run_steps(20, pl.DataFrame.clear)
+    for step in (*range(13, 33), *range(35, 55)):
+        bank.append_part(f"backlog-{step}", bank.get_rows(step))
+        bank.run_steps(1)
+    bank.run_steps(12)
+    assert bank.describe_incidents() == []
+    assert bank.entry.cursors["stream"].time >= bank.time - 600

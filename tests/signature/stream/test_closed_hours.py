@@ -74,9 +74,11 @@ def test_daily_returns_are_no_incident_and_a_swap_of_three_times_their_length_is
     bank = RunningBank(tmp_path / "faulty", prepare_history=add_returns, history_days=7)
     assert not bank.run_steps(12, "swapped")[-1].flagged, "these rows equal returns that run early"
     assert bank.run_steps(24, "swapped")[-1].flagged
+    bank.run_steps(CLOSING_STEP - 36, add_returns)
+    assert [kind for kind, _ in bank.describe_incidents()] == ["swapped"]
 
 
-@pytest.mark.parametrize("weekday", [0, 3, 6])
+@pytest.mark.parametrize("weekday", range(7))
 def test_weekly_returns_before_the_closing_time_do_not_hide_a_longer_swap(tmp_path, weekday):
     def add_returns(rows):
         is_return = (TIME % DAY >= 12.5 * HOUR) & (weekday == TIME // DAY % 7)

@@ -124,3 +124,14 @@ def test_routine_is_known_after_a_restart(tmp_path, is_skipped):
     bank.run_steps(1)
     bank.restart()
     assert not bank.run_steps(11, lambda rows: swap_rows(rows, TIME % 5 < 3))[-1].incidents
+
+
+def test_first_hour_of_a_swap_has_the_rows_of_returns_that_were_moved():
+    feed = create_scheduled_feed((WEEKDAYS, 0, 0, 2, 7), 22, step_count=36)
+    is_past_return = (WEEK_HOUR == 24 + 17) & (TIME < MONDAY)
+    moved = swap_rows(feed.transfers, is_past_return | ((TIME >= MONDAY) & (WEEK_HOUR == 48 + 7)))
+    swapped = swap_rows(feed.transfers, is_past_return | TIME.ge(feed.start_time))
+    is_in_first_hour = TIME.lt(feed.start_time + HOUR)
+    assert moved.filter(is_in_first_hour).equals(swapped.filter(is_in_first_hour))
+    assert not replay_feed(replace(feed, transfers=moved)).incidents
+    assert replay_feed(replace(feed, transfers=swapped)).flags[-1]

@@ -144,7 +144,11 @@ class Arrivals(msgspec.Struct, kw_only=True):
         if ends and ends[-1] - self.end >= SLOT_SECONDS / 2:
             slot_count = max(round((ends[-1] - self.end) / SLOT_SECONDS), 1)
             if min(ends[-1] - self.end, delay) > max(LATE_SECONDS, 2 * period):
-                self.backlog = Backlog(self.end, ends[-1] - period, ends[-1], observed_time)
+                # A pause can interrupt the draining of an earlier backlog, which then drains first.
+                first, earlier = self.end, self.backlog
+                if earlier and self.end - earlier.last_end < LATE_SECONDS:
+                    first = earlier.start
+                self.backlog = Backlog(first, ends[-1] - period, ends[-1], observed_time)
             self.slot_counts = (*self.slot_counts[-2:], slot_count)
             is_long = ends[-1] - max(find_extent(recent)[0], self.end) > LATE_SECONDS
             self.settles_at = observed_time + SLOT_SECONDS if observed_time and is_long else None

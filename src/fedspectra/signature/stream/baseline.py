@@ -79,6 +79,7 @@ class Baseline(msgspec.Struct, frozen=True):
             if not statistic.has_baseline:
                 baseline.rates[index] *= 0
                 baseline.tolerances[index] = 0
+            baseline.rates[index] = np.maximum(baseline.rates[index], MEASURE_TYPES[index].min_rate)
             baseline.tolerances[index] = np.hypot(baseline.tolerances[index], statistic.min_error)
         deviations = baseline.standardize(summaries, np.zeros(shape)).values
         for index, statistic in enumerate(STATISTICS):

@@ -41,6 +41,7 @@ class IdGaps(Measure):
 
     statistic = stream_statistics.ID_GAPS
     min_row_count = MIN_ROW_COUNT
+    min_rate = 0.0  # Late ids make a history's total negative, and a complete counter is no fault.
 
     max_gap: float = math.inf
     """A larger gap counts as this one, because it may be a jump of the counter."""
