@@ -4,16 +4,9 @@ from typing import ClassVar, Self
 
 import numpy as np
 
-from fedspectra.arrays import BoolArray
 from fedspectra.detection import stream_statistics
 from fedspectra.detection.stream_parameters import STREAM_PARAMETERS as PARAMETERS
-from fedspectra.signature.stream.measures.base import (
-    MIN_ROW_COUNT,
-    Measure,
-    Moments,
-    ReversalMeasure,
-    SlotFeatures,
-)
+from fedspectra.signature.stream.measures.base import MIN_ROW_COUNT, Measure, Moments, SlotFeatures
 from fedspectra.signature.stream.panel import BANKS, EXTERNAL_ACCOUNTS, HORIZONS, OWN_ACCOUNTS
 
 _BUSIER_HORIZONS = np.maximum(np.arange(len(HORIZONS)) - 6, 0)
@@ -51,18 +44,20 @@ class DenseBlock(Measure):
         return Moments(total, rows.sum_by_slot(is_small))
 
 
-class ReversedRoles(ReversalMeasure):
+class ReversedRoles(Measure):
     """Counts the rows in which an account that only sends receives, or the reverse."""
 
     statistic = stream_statistics.REVERSED_ROLES
+    min_routine_row_count = MIN_ROW_COUNT
 
-    @staticmethod
-    def select_rows(slots: SlotFeatures) -> tuple[BoolArray, BoolArray]:
-        activity, panel = slots.activity, slots.activity.panel
+    def measure_slots(self, slots: SlotFeatures) -> Moments | None:
+        activity, panel, is_routine = slots.activity, slots.activity.panel, slots.rows.is_routine
         opposites, slices = panel.find_slices(~activity.keys[:, :2]), activity.slices
         is_reversed = panel.is_one_way[opposites[:, 0]] | panel.is_one_way[opposites[:, 1]]
-        is_forward = panel.is_one_way[slices[:, 0]] | panel.is_one_way[slices[:, 1]]
-        return is_reversed, is_reversed | is_forward
+        is_one_way = is_reversed | panel.is_one_way[slices[:, 0]] | panel.is_one_way[slices[:, 1]]
+        total, exposure = (slots.sum_by_stratum(is_routine & m) for m in (is_reversed, is_one_way))
+        # Salaries come from accounts that usually receive.
+        return slots.add_surge_variance(Moments(total, exposure))
 
 
 class SilentChannels(Measure):

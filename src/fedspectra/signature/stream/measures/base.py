@@ -137,32 +137,3 @@ class Measure(msgspec.Struct, kw_only=True, tag=True):
         An alarm ends only on scores, so such a statistic must not abstain.
         """
         return cls.statistic.name in slots.conditions.alarms
-
-
-class ReversalMeasure(Measure):
-    """Counts the routine rows whose direction is the opposite of the usual one."""
-
-    min_routine_row_count = MIN_ROW_COUNT
-
-    forward_share: float = 0.0
-    """The usual share of the routine rows that are tested, and have their usual direction."""
-
-    @classmethod
-    def fit(cls, history: SlotFeatures) -> Self | None:
-        rows, (is_reversed, is_tested) = history.rows, cls.select_rows(history)
-        is_used = history.is_healthy[rows.slot_indices] & rows.is_routine & rows.has_lookback
-        return cls(float(np.sum(is_used & is_tested & ~is_reversed) / max(is_used.sum(), 1)))
-
-    def measure_slots(self, slots: SlotFeatures) -> Moments | None:
-        masks = self.select_rows(slots)
-        total, exposure = (slots.sum_by_stratum(slots.rows.is_routine & each) for each in masks)
-        # Salaries come from accounts that usually receive. But a surge removes no rows, so it does
-        # not explain that those of the usual direction are missing.
-        usual_counts = np.maximum(self.forward_share * slots.traffic.usual_counts, 1)
-        factors = np.minimum(3 * ((exposure - total).sum(axis=0) + 1) / usual_counts, 1)
-        return slots.add_surge_variance(Moments(total, exposure), factors)
-
-    @staticmethod
-    def select_rows(slots: SlotFeatures) -> tuple[BoolArray, BoolArray]:
-        """Return which rows of `slots` are reversed, and which could be recognized as such."""
-        raise NotImplementedError

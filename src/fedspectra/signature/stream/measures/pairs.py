@@ -5,7 +5,7 @@ from typing import Self
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.arrays import BoolArray, Float64Array
+from fedspectra.arrays import Float64Array
 from fedspectra.detection import stream_statistics
 from fedspectra.detection.stream_parameters import STREAM_PARAMETERS as PARAMETERS
 from fedspectra.signature.stream.measures.base import (
@@ -13,7 +13,6 @@ from fedspectra.signature.stream.measures.base import (
     MIN_ROW_COUNT,
     Measure,
     Moments,
-    ReversalMeasure,
     SlotFeatures,
 )
 
@@ -116,21 +115,19 @@ class DormantPairs(_NoveltyMeasure):
         return np.sign(weights), 4.0  # An invented row has about twice the mean value.
 
 
-class ReversedPairs(ReversalMeasure):
+class ReversedPairs(Measure):
     """Counts the rows whose pair is known only in the other direction."""
 
     statistic = stream_statistics.REVERSED_PAIRS
     backtest_proxy = stream_statistics.REVERSED_ROLES  # Half of a history has no lookback.
+    min_routine_row_count = MIN_ROW_COUNT
 
     def measure_slots(self, slots: SlotFeatures) -> Moments | None:
-        share = slots.conditions.faulty_lookback_share
+        rows, share = slots.rows, slots.conditions.faulty_lookback_share
         is_reliable = share <= PARAMETERS.max_swapped_lookback_share
-        if (is_reliable or self.is_alarmed(slots)) and (moments := super().measure_slots(slots)):
-            return moments._replace(total=is_reliable * moments.total, is_reference=is_reliable)
-        return None
-
-    @staticmethod
-    def select_rows(slots: SlotFeatures) -> tuple[BoolArray, BoolArray]:
-        rows = slots.rows
-        is_known = rows.has_lookback & (~rows.is_new_pair | rows.has_known_reverse)
-        return is_known & rows.is_new_pair, is_known
+        if not (is_reliable or self.is_alarmed(slots)):
+            return None
+        is_used = rows.is_routine & rows.has_lookback & (~rows.is_new_pair | rows.has_known_reverse)
+        total = is_reliable * slots.sum_by_stratum(is_used & rows.is_new_pair)
+        moments = Moments(total, slots.sum_by_stratum(is_used), is_reference=is_reliable)
+        return slots.add_surge_variance(moments)
