@@ -43,3 +43,11 @@ def test_copies_at_a_bank_with_a_row_per_slot_are_flagged():
     assert not replay_rows(rows, **settings).incidents
     copies = rows.filter((STEP > 0) & (ROW_NUMBER % 4 == 0)).with_columns(pl.col("timestamp") + 9)
     assert list_evidence(replay_rows(pl.concat([rows, copies]), **settings)) == ["near_copies"]
+
+
+def test_end_of_frequent_short_batches_on_a_quiet_day_is_no_drop():
+    rows = create_feed(rows_per_slot=1200).transfers
+    kept_percent = pl.when(STEP == 0).then(25).when((STEP < 40) & (STEP % 4 == 0)).then(100)
+    rows = rows.filter(ROW_NUMBER.hash(1) % 100 < kept_percent.otherwise(15))
+    rows = rows.filter((STEP > 0) | (pl.col("timestamp") < create_feed().start_time - 600))
+    assert "thinning" not in list_evidence(replay_rows(rows, rows_per_slot=1200))

@@ -144,8 +144,11 @@ class IdGaps(Measure):
 
         max_age = int(np.bincount(ages).cumsum().searchsorted(_MIN_KEPT_ID_COUNT))
         is_kept = ages < max(_KEPT_SLOT_COUNT, max_age + 1)
-        self.ids, self.ages = ids[is_kept], ages[is_kept]
         self.pending_ids = ids[is_pending & (ages < delay)]
+        # The ids of a backlog alternate with those of live rows, which are hours later.
+        unmeasured_blocks = np.unique(np.append(later_ids, self.pending_ids) >> ID_BLOCK_BITS)
+        is_kept[~is_kept] = np.isin(ids[~is_kept] >> ID_BLOCK_BITS, unmeasured_blocks)
+        self.ids, self.ages = ids[is_kept], ages[is_kept]
         return ages[is_due] - delay, gaps[is_due]
 
     def _find_pending_ids(self) -> BoolArray:

@@ -284,7 +284,9 @@ def _measure_fall(slots: Float64Array) -> tuple[float, float, float]:
     if not after[0, -1] or not slots[-len(before) - len(after) :, _CLASS_COUNT].all():
         return -1.0, 0.0, 0.0
     levels, new_level = _compute_levels(before, 3), _compute_levels(after, min(len(after), 3)).max()
-    level = min(levels.min(), PARAMETERS.max_fall_level)
+    # A short batch in each third raises all of `levels`, but not the median slot.
+    median_level = np.sort(_compute_levels(before, len(before)))[len(before) // 2] + 1e-9
+    level = min(levels.min(), median_level, PARAMETERS.max_fall_level)
     is_empty = _compute_levels(after, len(after)).min() <= PARAMETERS.min_kept_share * level
     noise = 2 / math.sqrt(before[:, :_CLASS_COUNT].sum() / 3 + 1)
     is_surge = levels.min() > PARAMETERS.surge_multiple
