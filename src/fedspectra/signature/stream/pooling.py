@@ -65,6 +65,8 @@ class Pool(msgspec.Struct, frozen=True):
             pool = type(self)(remaining_counts, sums if remaining_counts[0] else {})
         for name in filter(_MIN_COUNTS.__contains__, moments):
             if not (has_score := (counts >= _MIN_COUNTS[name]).all(axis=0)).all():
-                total, exposure, variance = np.broadcast_arrays(*pooled[name][:3]) * has_score
+                total, exposure, variance = has_score * np.array(
+                    np.broadcast_arrays(*pooled[name][:3])
+                )
                 pooled[name] = Moments(total, exposure, variance, *moments[name][3:])
         return pool, pooled

@@ -43,7 +43,7 @@ class Accumulator:
     is_alarmed: bool = False
     recovery: float = 0
     recovered_at: int | None = None
-    pause: float = 0
+    longest_pause: float = 0
 
 
 @dataclass
@@ -150,7 +150,7 @@ class EvidenceRecord:
         ends = [each.ended_at for each in self.incidents if name in each.names and each.ended_at]
         if STATISTICS[name].source == "stream" and ends and accumulator.started_at:
             seconds = accumulator.started_at - ends[-1]
-            accumulator.pause = clip_value(seconds / 300, 0, 12) if seconds <= 10_800 else 0
+            accumulator.longest_pause = clip_value(seconds / 300, 0, 12) if seconds <= 10_800 else 0
 
     def _delete_recovered(self) -> int | None:
         """Return the latest `recovered_at` of the deleted accumulators."""
@@ -158,7 +158,7 @@ class EvidenceRecord:
         if any("verdict" in STATISTICS[name].marks and not each.is_alarmed for name, each in items):
             return None
         for name, each in items:
-            if each.recovery >= max(STATISTICS[name].closing_slots, 3 * each.pause):
+            if each.recovery >= max(STATISTICS[name].closing_slots, 3 * each.longest_pause):
                 self.accumulators.pop(name, None)
                 times.add(each.recovered_at)
                 if STATISTICS[name].source == "reconciliation":
@@ -278,7 +278,10 @@ def _add_score(accumulator: Accumulator, statistic, factor: float, interval: dic
         gain = clip_value(expected * (expected / 2 - z) / 2, -3, 1)
         step, recovery = max(step, 0), max(accumulator.recovery + weight * gain, 0)
         if statistic.source == "stream" and min(z, limit) >= 4:
-            accumulator.pause, recovery = clip_value(accumulator.recovery, accumulator.pause, 12), 0
+            accumulator.longest_pause, recovery = (
+                clip_value(accumulator.recovery, accumulator.longest_pause, 12),
+                0,
+            )
         accumulator.recovery = recovery
     ceiling = statistic.threshold * factor * (1 if "supporting" in statistic.marks else 4)
     accumulator.total = min(accumulator.total + step, ceiling)
