@@ -62,7 +62,7 @@ def get_peer_identity(transport: asyncio.BaseTransport | None) -> Identity:
     return decode_identity(transport.get_extra_info("ssl_object").getpeercert(binary_form=True))
 
 
-@functools.lru_cache(maxsize=4096)
+@functools.lru_cache(maxsize=1 << 14)  # One replica may serve all of 12,000 banks in turn.
 def decode_identity(der_certificate: bytes) -> Identity:
     """Return the identity in a certificate that a TLS handshake has verified."""
     return get_identity(x509.load_der_x509_certificate(der_certificate))

@@ -12,8 +12,8 @@ HANDSHAKE_BURST = 2 * MAX_BANK_COUNT
 """Behind a load balancer, all banks share one address and may connect at once."""
 HANDSHAKE_RATE = 200.0
 """Incomplete handshakes per second and address. One takes about 2 ms of the event loop."""
-MAX_HANDSHAKE_COUNT = 8192
-"""Handshakes in progress from all addresses."""
+MAX_HANDSHAKE_COUNT = 2 * MAX_BANK_COUNT
+"""Handshakes in progress from all addresses. All banks may connect to one replica at once."""
 MAX_CONNECTIONS_PER_KEY = 128
 _MAX_ADDRESS_COUNT = 4096
 
