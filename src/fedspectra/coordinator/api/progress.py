@@ -13,6 +13,8 @@ from fedspectra.protocol.wire import read_inactivity_timeout
 
 _TICK_INTERVAL = 0.05
 """Short, because one burst of interim replies to all banks would overflow a slow link's queue."""
+_REQUESTS_PER_INTERVAL = 800
+"""With more pending requests, each is checked less often, but at least once per interim reply."""
 
 
 @dataclass(slots=True)
@@ -56,13 +58,16 @@ class ProgressReporter:
         while True:
             await asyncio.sleep(_TICK_INTERVAL)
             now = time.monotonic()
+            load_factor = max(len(self._pending) / _REQUESTS_PER_INTERVAL, 1.0)
             for request, progress in self._pending.items():
                 if progress.check_at < now + _TICK_INTERVAL and progress.failure is None:
-                    _report_progress(request, progress, now)
+                    _report_progress(request, progress, now, load_factor)
 
 
-def _report_progress(request: Request, progress: _Progress, now: float) -> None:
-    progress.check_at = now + PROGRESS_INTERVAL
+def _report_progress(request: Request, progress: _Progress, now: float, load_factor: float) -> None:
+    slowdown = read_inactivity_timeout(request.headers) / INACTIVITY_TIMEOUT
+    check_interval = min(load_factor, slowdown) * PROGRESS_INTERVAL
+    progress.check_at = now + check_interval
     try:
         progress.check_availability()
     except UnavailableError as error:
@@ -70,5 +75,4 @@ def _report_progress(request: Request, progress: _Progress, now: float) -> None:
         progress.deadline.reschedule(0)
     if now >= progress.reply_at and request.headers.get("Prefer") == "processing":
         request.send_interim_reply(HTTPStatus.PROCESSING)
-        slowdown = read_inactivity_timeout(request.headers) / INACTIVITY_TIMEOUT
-        progress.reply_at = now + (slowdown - 1) * PROGRESS_INTERVAL
+        progress.reply_at = now + slowdown * PROGRESS_INTERVAL - check_interval
