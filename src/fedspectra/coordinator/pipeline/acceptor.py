@@ -35,6 +35,9 @@ from fedspectra.protocol.wire import Receipt, RejectedError
 _WORKER_COUNT = 10
 _MAX_PARTIAL_BATCH_COUNT = 3
 """Further batches start only if they are full, so that small updates share a transaction."""
+_BATCH_INTERVAL_PER_BANK = 10e-6
+"""Each record costs every replica time in proportion to the number of banks, so partial batches
+start this many seconds apart per enrolled bank."""
 _MAX_BATCH_BYTES = 9 << 20
 _MAX_REMOTE_BATCH_BYTES = 2 << 20
 """A larger batch can take seconds on a connection that has carried only small ones."""
@@ -91,6 +94,7 @@ class Acceptor:
         self._load = load
         self._active_batch_count = 0
         self._batch_may_start = Signal()
+        self._next_partial_batch_at = 0.0
         self._queue: deque[_Submission] = deque()
         self._queued = asyncio.Event()
         self._deferred_bytes = 0
@@ -228,8 +232,14 @@ class Acceptor:
             if not self._can_start_batch():
                 await self._batch_may_start.wait(_POLL_INTERVAL)
                 continue
+            delay = self._next_partial_batch_at - time.monotonic()
+            if delay > 0 and 0 < len(self._queue) < self._get_batch_length():
+                await asyncio.sleep(delay)
+                continue
             if not (submissions := self._take_submissions(basis)):
                 continue
+            interval = _BATCH_INTERVAL_PER_BANK * len(basis.state.enrollments)
+            self._next_partial_batch_at = time.monotonic() + interval
             failure = None
             self._active_batch_count += 1
             try:
