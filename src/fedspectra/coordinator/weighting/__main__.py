@@ -6,6 +6,7 @@ file and holds only a cache, so the replica may replace it at any time.
 """
 
 import contextlib
+import gc
 import signal
 import sys
 from pathlib import Path
@@ -24,6 +25,9 @@ from fedspectra.protocol.tensors import get_encoded_length
 from fedspectra.protocol.wire import RELEASE, UpdateMetadata, decode_update_suffix, format_update_id
 from fedspectra.system.path_interning import disable_path_interning
 from fedspectra.weighting import RoundWeigher, RoundWeights
+
+_COLLECTION_THRESHOLD = 5_000_000
+"""Above the objects of a round, so that the cycle collector runs between rounds."""
 
 
 class _Round:
@@ -143,6 +147,7 @@ def serve_requests(segment_directory: Path, totals_directory: Path) -> None:
                 # This overlaps the commit and the downloads.
                 successor = current.create_successor()
                 reconciliation.finish_round()
+                gc.collect()
 
 
 def _send_reply(reply: object) -> None:
@@ -157,4 +162,6 @@ if __name__ == "__main__":
     # Ctrl-C reaches the whole process group, and the replica then ends this process.
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     signal.signal(signal.SIGPIPE, signal.SIG_DFL)
+    gc.freeze()
+    gc.set_threshold(_COLLECTION_THRESHOLD)
     serve_requests(Path(sys.argv[1]), Path(sys.argv[2]))
