@@ -46,6 +46,37 @@ The three parts of A were not measured separately.
   itself. Catching up takes hundreds of sequential iterations of the event loop, and each carried 16
   handshakes of 6 ms. With one handshake per 12 ms of the previous iteration, that step takes 6 to 8 s.
 
+## The deferrals that never came
+
+`test_rollback_ends_the_wait_after_a_diverged_model` twice timed out while it waited for two deferrals.
+The guess that a replica had missed a record was wrong. The log of the second failure has 316 refusals, all
+of one bank on base version 1. The test made training fail only after it had seen version 1, so the other
+two banks could send trained updates first. The round then waited for its third contributor, as
+`min_contributors = 3` demands. Training now fails by base version, at one, two or three banks.
+
+## A profile at 6,000 banks
+
+One run of `--banks 6000 --quick --interval 20 --no-faults` under py-spy, at a load of 40 to 90: rounds of 7.4
+and 8.8 s, the last receipt after 3.7 s, 1.7 to 2.2 s from the seal to the commit, 40 CPU-seconds per round
+(the bound for 10,000 updates is 0.9), and 3.1 GiB. Seconds in 40 s, which held two rounds:
+
+| Process | Activity | Seconds |
+|---|---|---|
+| A replica with 2,400 banks | The event loop | 13.4 |
+| | Of that: request handlers; validation within them | 3.9; 1.5 |
+| | Of that: availability checks and interim replies | 3.3 |
+| | Threads that read and hash blobs | 4.2 |
+| The aggregator | Summing updates; float16 conversion there and in validation | 1.9; 1.5 |
+| Its weighting process | Scoring; the pair state; preparing the next round | 3.6; 2.3; 1.8 |
+| One of 16 load generators | Everything | 5.1 |
+
+Four small changes followed, from the profile and from reading:
+
+- The limit of handshakes (8,192) and the cache of identities (4,096) were below the number of banks.
+- Above 800 pending requests, each is checked less often, down to once per interim reply.
+- Partial batches start 10 microseconds apart per bank, because each record costs O(banks).
+- The weighting process collects cycles between rounds.
+
 ## Left
 
 - At 10,000 banks a replica peaked at 6.2 GiB, with the pair state of 1,000 members.
@@ -56,6 +87,7 @@ The three parts of A were not measured separately.
   all banks at every change. The benchmark has no unlabelled banks yet.
 - By reading: a straggler with a staleness of 1 counts as punctual, so a paced round waits for it for up to
   a quarter of the interval.
-- From a review, not reproduced: above 8,192 waiting handshakes the listener ends the oldest, which is the next
-  to be served. Untested: that a 503 keeps the advised timeout, and a bank that leaves the 1,000 members during a
+- By reading: the chain and the incident log each read and hash the new manifest, and the banks' downloads wait
+  for the chain. Not tried: keeping the verified bytes in memory, and a compiled float16 sum.
+- Untested: that a 503 keeps the advised timeout, and a bank that leaves the 1,000 members during a
   reconciliation incident.
