@@ -77,6 +77,5 @@ def test_one_busy_reference_week_is_no_drop():
     assert estimate_fault_with_volumes([0.7, 0.7, 1, 0.7]) is None
 
 
-@pytest.mark.xfail(reason="K17: a quiet week has the volume of a drop", strict=True)
 def test_quiet_week_is_no_drop():
     assert estimate_fault_with_volumes([1, 1, 1, 0.8]) is None

@@ -282,11 +282,6 @@ def test_true_identical_payment_stays_among_copies_with_new_ids():
     assert snapshot.row_count - 1 not in hidden_rows
 
 
-@pytest.mark.xfail(
-    reason="K17: a phantom without a defect equals a true single payment",
-    raises=AssertionError,
-    strict=True,
-)
 def test_most_reported_phantoms_without_a_defect_are_phantoms():
     rows = export_days(40, 60, ("amount", "timestamp"))
     rows, injected = corrupt_rows(rows, "uniform_phantom", 0.2)
@@ -295,4 +290,23 @@ def test_most_reported_phantoms_without_a_defect_are_phantoms():
     changes = repair_since_onset(snapshot, "phantom").changes
 
     suspects = {row - snapshot.new_row_start for change in changes for row in change.rows.tolist()}
-    assert 2 * len(suspects & injected) >= len(suspects)
+    assert len(suspects & injected) >= 0.8 * len(suspects) > 0
+
+
+@pytest.mark.parametrize(("partner_count", "is_hidden"), [(10, True), (2, False)])
+def test_fixtures_are_hidden_but_a_sparse_ring_is_not(partner_count, is_hidden):
+    rows, generator = export_days(40, 43, ("amount", "timestamp")), np.random.default_rng(0)
+    added, ids = rows.sample(2000, with_replacement=True, seed=0), create_accounts()["account_id"]
+    senders = generator.integers(10, size=len(added))
+    receivers = 10 + (senders + generator.integers(partner_count, size=len(added))) % 10
+    added = added.with_columns(
+        src=ids[senders], dst=ids[receivers], amount=generator.uniform(1, 99, len(added))
+    )
+    history = create_graph(export_days(0, 40, ("amount", "timestamp")))
+    snapshot = append_rows(history, pl.concat([rows, added.cast(rows.schema)]))
+
+    changes = repair_since_onset(snapshot, "phantom").changes
+
+    start = snapshot.row_count - len(added)
+    hidden_rows = {row for change in changes for row in change.rows.tolist()}
+    assert hidden_rows == set(range(start, snapshot.row_count) if is_hidden else ())

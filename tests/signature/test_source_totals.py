@@ -158,3 +158,14 @@ def test_accepted_difference_reopens_only_when_it_grows():
     bank.state = BankState(incidents=accept_open_incident(incidents, 12, START + 12 * 300))
     assert len(bank.run_steps(rows, TOTALS, range(13, 50))) == 1
     assert len(bank.run_steps(rows, TOTALS, range(50, 73))) == 2
+
+
+def test_feed_with_clearing_delays_may_be_later_than_ever_before():
+    delay = pl.when(STEP.ge(1)).then(30).otherwise(2) * 3600
+    arrival = pl.col("timestamp") + delay * (pl.col("draw") < 0.1 + 0.5 * STEP.ge(1))
+    rows = ROWS.sort(arrival).with_columns(step=((arrival - START) // 300 + 1).clip(0))
+    assert not Bank().run_steps(rows, TOTALS)
+
+
+def test_shuffled_history_is_not_taken_for_late_rows():
+    assert Bank().run_steps(ROWS.sort("draw").remove(IS_FAULTY), TOTALS)

@@ -6,12 +6,14 @@ from statistics import median_low
 import numpy as np
 
 from fedspectra.arrays import BoolArray
+from fedspectra.detection.statistics import STATISTICS
 from fedspectra.graph.transfers import Transfers
 from fedspectra.graph.version import Graph
 from fedspectra.learning.distillation import ResidualFault
 from fedspectra.learning.inputs.faults import FaultRates
 from fedspectra.learning.inputs.sampling import DIRECTIONS
 from fedspectra.protocol.incident import Incident
+from fedspectra.repair.blocks import Period
 from fedspectra.repair.pairs import ONE_OFF
 from fedspectra.repair.phantoms import Sample
 from fedspectra.repair.rows import (
@@ -28,8 +30,6 @@ _MIN_PHANTOM_RATE = 0.05
 _MAX_REFERENCE_COUNT = 5
 _MIN_WINDOW_SHARE = 0.02
 """A shorter incident costs less AUPRC than can be measured."""
-
-Period = tuple[float, float]
 
 
 def count_affected_rows(fault: Incident, delivered_count: float) -> float:
@@ -50,6 +50,12 @@ def estimate_residual_fault(
     """
     if sample and (start := incident.started_at) is not None:
         rates = _measure_rates(graph, (start, incident.ended_at or math.inf), sample)
+        kinds = {STATISTICS[name].kind for name in incident.evidence.keys() & STATISTICS}
+        hidden_share = 1 - graph.transfer_count / graph.snapshot_row_count
+        has_wrong_rows = hidden_share > _MIN_DROP_RATE * _MIN_WINDOW_SHARE or any(rates[1:])
+        # A quiet week has few rows too, so a drop needs its evidence, or wrong rows in their stead.
+        if not has_wrong_rows and "drop" not in {incident.kind, *kinds}:
+            return None
         return ResidualFault(rates, start, incident.ended_at) if any(rates) else None
     share = min(unrepaired_count / graph.transfer_count, 0.5)
     if incident.kind != "phantom" or share < _MIN_PHANTOM_RATE:

@@ -16,7 +16,7 @@ from fedspectra.detection.source_statistics import (
 )
 from fedspectra.detection.statistic import Statistic
 from fedspectra.graph.version import Graph
-from fedspectra.protocol.evidence import Evidence, Interval, Score
+from fedspectra.protocol.evidence import SLOT_SECONDS, Evidence, Interval, Score
 from fedspectra.protocol.incident import Incident
 from fedspectra.protocol.manifest import Contributor
 from fedspectra.signature.source_totals.comparison import (
@@ -33,8 +33,8 @@ _MIN_FAULTY_ROW_COUNT = 20
 """An episode with fewer faulty rows opens no incident."""
 _MIN_REPLACED_SHARE, _MIN_REPLACED_ROW_COUNT = 0.01, 7
 """The least rows that a wrong sum of amounts stands for, if its period has that many."""
-_DRAIN_DELIVERY_COUNT = 72
-"""Missing rows are a backlog while late rows would fill it within this many deliveries."""
+_DRAIN_SECONDS = 6 * 3600
+"""Missing rows are a backlog while late rows would fill it within this time, at their rate."""
 _ROUTINE_MARGIN = 1.5
 """The factor by which a period may exceed the routine share of late rows, or an accepted rate."""
 
@@ -81,7 +81,10 @@ class SourceTotalsChecker:
                 is_recent = (counts > 0) & (ages < self._allowed_lateness)
                 counts[is_recent] = 0
                 is_agreeing &= ~np.logical_or.accumulate(is_recent)
-                min_row_count += _DRAIN_DELIVERY_COUNT * max(n for _, n in self._deliveries)
+                late_count = sum(count for _, count in self._deliveries)
+                min_row_count += (
+                    late_count * _DRAIN_SECONDS / max(self._allowed_lateness, SLOT_SECONDS)
+                )
                 is_routine = _find_routine_deficits(histogram, periods, counts, ages, incidents)
                 counts[is_routine] = 0
             verdict = _decide_statistic(

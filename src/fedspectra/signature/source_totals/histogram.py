@@ -15,7 +15,11 @@ _MAX_SAMPLE_SIZE = 1 << 16
 _LATENESS_EDGES = 300 * 2 ** (np.arange(24) / 2)
 """Seconds. Class i has the rows that are at least `_LATENESS_EDGES[i - 1]` late."""
 _CLASS_COUNT = len(_LATENESS_EDGES) + 1
-_MAX_ORDERED_LATE_SHARE = 0.4
+_MAX_ORDERED_LATE_SHARE = 0.3
+_MAX_MEAN_LATE_SHARE = 0.03
+"""If more of a mean hour's rows are over an hour late, the timestamps are not booking times. Any
+row may then be in clearing for `_MAX_CLEARING_SECONDS`, as over a weekend with two holidays."""
+_MAX_CLEARING_SECONDS = 5.5 * 86_400
 _CELL = np.dtype(
     [(name, "f8") for name in ("time", "count", "sum", "square_sum")]
     + [(name, "i8") for name in ("lateness_class", "part")]
@@ -92,20 +96,24 @@ class RowHistogram:
         It is the highest share of any hour outside `excluded_periods` whose time of day is within
         an hour of the period's, averaged over the period's hours.
         """
-        cells = self._cells
+        cells, classes = self._cells, self._cells["lateness_class"].copy()
         for start, end in excluded_periods:
-            cells = cells[(cells["time"] < start) | (cells["time"] >= end)]
+            classes[(cells["time"] >= start) & (cells["time"] < end)] = 0
         hours, indices = np.unique(cells["time"] // 3600, return_inverse=True)
-        keys = indices * _CLASS_COUNT + cells["lateness_class"]
+        keys = indices * _CLASS_COUNT + classes
         counts = np.bincount(keys, cells["count"], len(hours) * _CLASS_COUNT)
         later_counts = counts.reshape(-1, _CLASS_COUNT)[:, ::-1].cumsum(axis=1)[:, ::-1]
         shares = np.zeros((24, _CLASS_COUNT))
-        np.maximum.at(shares, (hours % 24).astype(np.intp), later_counts / later_counts[:, :1])
+        hourly_shares = later_counts / later_counts[:, :1]
+        np.maximum.at(shares, (hours % 24).astype(np.intp), hourly_shares)
         shares = np.max([np.roll(shares, shift, axis=0) for shift in (-1, 0, 1)], axis=0)
         hour_counts = np.ceil(ends / 3600) - starts // 3600
         is_covered = (np.arange(24)[:, None] - starts // 3600) % 24 < hour_counts
         weights = np.bincount((hours % 24).astype(np.intp), later_counts[:, 0], 24) + 1
-        by_hour = shares[:, _LATENESS_EDGES.searchsorted(ages, "right")]
+        # A delay can be longer than any that the window has had.
+        by_hour = shares[:, _LATENESS_EDGES.searchsorted(np.minimum(ages, 900 + ages / 2), "right")]
+        if hourly_shares[:, _LATENESS_EDGES.searchsorted(3600) + 1].mean() > _MAX_MEAN_LATE_SHARE:
+            by_hour[:, ages < _MAX_CLEARING_SECONDS] = 1
         return np.asarray(np.average(by_hour, axis=0, weights=is_covered * weights[:, None]))
 
     def _count_parts(
@@ -147,9 +155,10 @@ class RowHistogram:
 
 
 def _is_in_delivery_order(cells: np.ndarray) -> bool:
-    """Return False for shuffled or sharded rows: about half of a mean hour's look an hour late."""
+    """Return False for shuffled or sharded rows: many look late by an eighth of their span."""
     hours = np.unique(cells["time"] // 3600, return_inverse=True)[1]
-    is_late = cells["lateness_class"] > _LATENESS_EDGES.searchsorted(3600)
+    span = np.ptp(np.quantile(cells["time"], [0.05, 0.95]))
+    is_late = cells["lateness_class"] >= _LATENESS_EDGES.searchsorted(max(span / 8, 3600))
     shares = np.bincount(hours, cells["count"] * is_late) / np.bincount(hours, cells["count"])
     return bool(shares.mean() <= _MAX_ORDERED_LATE_SHARE)
 

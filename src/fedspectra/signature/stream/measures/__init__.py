@@ -13,6 +13,7 @@ from fedspectra.signature.stream.measures.copies import (
     IdenticalRows,
     NearCopies,
     RepeatedIds,
+    RepeatedPayments,
     RepeatedReferences,
 )
 from fedspectra.signature.stream.measures.gaps import IdGaps, TimeGaps
@@ -25,6 +26,7 @@ AnyMeasure = (
     | IdenticalRows
     | NearCopies
     | RepeatedReferences
+    | RepeatedPayments
     | ForeignRows
     | NewPairs
     | DormantPairs
