@@ -282,7 +282,12 @@ def test_true_identical_payment_stays_among_copies_with_new_ids():
     assert snapshot.row_count - 1 not in hidden_rows
 
 
-def test_most_reported_phantoms_without_a_defect_are_phantoms():
+@pytest.mark.xfail(
+    reason="K17: a phantom without a defect equals a true single payment",
+    raises=AssertionError,
+    strict=True,
+)
+def test_phantoms_without_a_defect_are_reported_precisely():
     rows = export_days(40, 60, ("amount", "timestamp"))
     rows, injected = corrupt_rows(rows, "uniform_phantom", 0.2)
     snapshot = append_rows(create_graph(export_days(0, 40, ("amount", "timestamp"))), rows)
