@@ -10,11 +10,13 @@ from collections.abc import Collection, Iterator
 import msgspec
 from msgspec.structs import replace
 
+from benchmarks.matching.network import MatchingNetwork
 from benchmarks.stream_detection import volume_monitor
 from benchmarks.stream_detection.generators import Consortium, Locations, load_feeds
 from benchmarks.stream_detection.replay import BankRun, decide_consortium, replay_consortium
 from benchmarks.stream_detection.source_totals import add_source_totals
 from benchmarks.stream_detection.summary import Outcomes, collect_outcomes, describe_events
+from fedspectra.matching.parameters import PARAMETERS
 from fedspectra.protocol.manifest import Contribution
 from fedspectra.protocol.policy import WeightingPolicy
 
@@ -62,7 +64,9 @@ def _load_runs(
         feeds = add_source_totals(feeds, consortium, locations, arguments.control_totals)
     if arguments.declared is not None:
         feeds = (feed.declare_schedule(arguments.declared) for feed in feeds)
-    runs = replay_consortium(feeds, bank_ids[::period] if period else ())
+    member_ids = bank_ids[::period] if period else []
+    network = MatchingNetwork(member_ids, PARAMETERS) if arguments.matching else None
+    runs = replay_consortium(feeds, member_ids, network=network)
     if path:
         path.parent.mkdir(parents=True, exist_ok=True)
         path.write_bytes(msgspec.msgpack.encode(runs, enc_hook=lambda scalar: scalar.item()))
