@@ -43,17 +43,6 @@ REPEATED_REFERENCES = Statistic(
     advice="Check whether a backfill or a retry writes old rows again with a new timestamp.",
     min_error=0.01,
 )
-REPEATED_PAYMENTS = Statistic(
-    name="repeated_payments",
-    meaning="For hours, more rows than usual repeat the accounts and the amount of an older row.",
-    kind="duplicate",
-    advice=REPEATED_REFERENCES.advice,
-    threshold=27.0,
-    max_deviation=2.0,
-    half_trust_level=1.0,
-    min_error=0.02,
-    has_common_mode=True,
-)
 FOREIGN_ROWS = Statistic(
     name="foreign_rows",
     meaning="Rows involve none of the bank's accounts.",

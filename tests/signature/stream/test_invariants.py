@@ -12,9 +12,9 @@ from tests.support.signature.stream.feeds import HISTORY_END, create_feed
 from tests.support.signature.stream.running_bank import DST, SRC, STEP, TIME, sample_share
 
 
-def list_incidents(rows, added, last_step=33):
-    """Return the kind, evidence and state of each incident of `rows` with `added` from step 10."""
-    rows = pl.concat([rows, added.filter(STEP.is_between(10, last_step))]).sort(STEP, TIME)
+def list_incidents(rows, added):
+    """Return the kind, evidence and state of the incidents of `rows` with `added` in 2 hours."""
+    rows = pl.concat([rows, added.filter(STEP.is_between(10, 33))]).sort(STEP, TIME)
     run = report_feed(replace(create_feed(), transfers=rows))
     return [(each.kind, [*each.evidence], each.is_open) for each in run.incidents.values()]
 
@@ -48,12 +48,3 @@ def test_one_gap_is_an_incident_only_after_a_full_page(row_count):
     rows = feed.transfers.filter((STEP != 10) | (pl.int_range(pl.len()).over(STEP) < row_count))
     run = report_feed(replace(feed, transfers=rows))
     assert [each.opened_version for each in run.incidents.values()] == [11] * (row_count == 400)
-
-
-@pytest.mark.parametrize("hour_count", [1, 24])
-def test_old_rows_with_a_new_timestamp_and_no_id_are_duplicates_after_three_hours(hour_count):
-    rows = create_feed().transfers.drop("transfer_id", strict=False)
-    copies = sample_share(rows, 0.1).with_columns(TIME + 3600 * hour_count)
-    copies = copies.with_columns(step=((TIME - HISTORY_END) // 300 + 1).cast(pl.Int32))
-    ((kind, evidence, _),) = list_incidents(rows, copies, last_step=45)
-    assert (kind, evidence) == ("duplicate", ["repeated_payments"])

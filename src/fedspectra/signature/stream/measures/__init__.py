@@ -13,7 +13,6 @@ from fedspectra.signature.stream.measures.copies import (
     IdenticalRows,
     NearCopies,
     RepeatedIds,
-    RepeatedPayments,
     RepeatedReferences,
 )
 from fedspectra.signature.stream.measures.gaps import IdGaps, TimeGaps
@@ -26,7 +25,6 @@ AnyMeasure = (
     | IdenticalRows
     | NearCopies
     | RepeatedReferences
-    | RepeatedPayments
     | ForeignRows
     | NewPairs
     | DormantPairs

@@ -8,7 +8,7 @@ from fedspectra.arrays import BoolArray
 from fedspectra.detection import stream_statistics
 from fedspectra.detection.stream_parameters import STREAM_PARAMETERS as PARAMETERS
 from fedspectra.protocol.evidence import SLOT_SECONDS
-from fedspectra.signature.stream.measures.base import MIN_ROW_COUNT, Measure, Moments, SlotFeatures
+from fedspectra.signature.stream.measures.base import Measure, Moments, SlotFeatures
 from fedspectra.signature.stream.rows import MAX_COPY_DELAY, Rows
 
 _CONTROL_SECONDS = 6 * SLOT_SECONDS
@@ -83,7 +83,10 @@ class IdenticalRows(NearCopies):
 
 
 class RepeatedReferences(_CopyMeasure):
-    """Counts the rows that repeat an end-to-end id, with its accounts and amount, much later."""
+    """Counts the rows that repeat an end-to-end id, with its accounts and amount, much later.
+
+    Without that id, such a row is a payment that a customer has made again.
+    """
 
     statistic = stream_statistics.REPEATED_REFERENCES
 
@@ -91,33 +94,12 @@ class RepeatedReferences(_CopyMeasure):
         rows = slots.rows
         if rows.transfers.end_to_end_key is None:
             return None
-        is_tested = rows.transfers.end_to_end_key > 0
-        return _count_late_copies(rows, rows.copy_delays < MAX_COPY_DELAY, is_tested)
-
-
-class RepeatedPayments(Measure):
-    """Counts the rows that repeat the accounts, amount and any end-to-end id of the lookback's.
-
-    Customers repeat payments too, and an hour of them can really be made twice. So its alarm needs
-    an excess that lasts longer.
-    """
-
-    statistic = stream_statistics.REPEATED_PAYMENTS
-    min_routine_row_count = MIN_ROW_COUNT
-
-    def measure_slots(self, slots: SlotFeatures) -> Moments | None:
-        rows = slots.rows
-        is_copy = np.isfinite(rows.copy_delays)
-        is_copy &= ~rows.is_new_pair | (rows.copy_delays < MAX_COPY_DELAY)
-        return slots.add_surge_variance(_count_late_copies(rows, is_copy, rows.has_lookback))
-
-
-def _count_late_copies(rows: Rows, is_copy: BoolArray, is_tested: BoolArray) -> Moments:
-    """Return the `is_copy` rows among the routine ones that are `is_tested`."""
-    # A payer's batch may have one constant id, and recur with equal amounts.
-    is_tested = is_tested & rows.is_routine
-    is_copy = is_copy & (rows.copy_counts < PARAMETERS.max_copy_count)
-    return Moments(rows.sum_by_slot(is_copy & is_tested), rows.sum_by_slot(is_tested))
+        # A payer's batch may have one constant id, and recur with equal amounts.
+        is_tested = (rows.transfers.end_to_end_key > 0) & rows.is_routine
+        is_copy = (rows.copy_delays < MAX_COPY_DELAY) & (
+            rows.copy_counts < PARAMETERS.max_copy_count
+        )
+        return Moments(rows.sum_by_slot(is_copy & is_tested), rows.sum_by_slot(is_tested))
 
 
 def _select_ceiling(history: SlotFeatures, ceiling: float) -> float | None:
