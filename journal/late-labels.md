@@ -78,6 +78,21 @@ subtracting the fraud expected among recent controls. Preferring old cohorts add
 standard deviation of 0.06 remains: these banks hold out about a hundred fraud accounts in all. On a
 first snapshot every variant was 0.2 to 0.3 too low, because its examples have short windows.
 
+Later I split the gap of 0.08 to 0.13. About 0.03 of it was no bias: the benchmark compared the validation of one shared version
+with the AUPRC of averaged and adapted scores. The table has the rest: the estimator on all held-out examples of a trained model,
+minus that model's AUPRC on later labels, averaged over the banks as a header does.
+
+| Weights of the cases | Weekly snapshots: 8 tuning seeds; seeds 10 to 29 | First snapshot: the same |
+|---|---|---|
+| Onset probability cubed | -0.082; -0.039 | -0.122; -0.127 |
+| Its sixth power | -0.066; -0.014 | -0.118; -0.132 |
+| Cubed, with only mature controls | -0.069; -0.029 | -0.099; -0.092 |
+| **Cubed, times the share of a window that the example shows to the fourth** | -0.056; -0.020 | -0.099; -0.096 |
+| That, told which controls are unlabelled fraud, and how much there is | -0.031; -0.001 | -0.049; +0.001 |
+
+The standard error over 20 seeds is 0.02. The last row uses labels that have not arrived, and leaves no bias. That locates the
+rest, but does not prove that no estimator could do better: mature controls were not tried together with whole windows.
+
 ## Drift and changing alerts
 
 Economy generator, 5 banks, round 300, 3 seeds.

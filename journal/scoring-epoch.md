@@ -39,4 +39,17 @@ Without any smoothing, seed 0 at up to 40,000 accounts had 4.1% (8.5), and with 
   Adapting the smoothed ones changed the mean of the last 20 by +0.000, +0.001 and +0.001.
 - The price is three more rounds until a new pattern reaches the scores. That was reasoned, not measured.
 
+With those rates, one unused seed still reached 2.6%. The top 1% is 400 accounts, so the most of 30 versions is about twice the
+mean, and the mean had to fall. At up to 40,000 accounts, with the mean AUPRC of the last 15 versions:
+
+| Rates | Seed 1 | Seed 2 |
+|---|---|---|
+| 1/4; 1/16 | 1.3% (2.3), 0.503 | 1.0% (2.0), 0.585 |
+| 1/8; 1/16 | 1.0% (1.7), 0.505 | 0.7% (1.7), 0.586 |
+| **1/8; 1/32, the present rates** | 0.9% (1.7), 0.512 | 0.6% (1.7), 0.586 |
+| About 1/11; 1/32 | 0.7% (1.5), 0.512 | 0.6% (1.4), 0.587 |
+
+The mean lag of the shared parameters is now seven rounds, where labels are weeks late. The late-label AUPRC of a first `predict`
+on seeds 10 to 14 is 0.567, against 0.566 for release 0.3; single seeds differ by -0.016 to +0.012.
+
 docs/model.md has the figures for unused seeds. With the first row alone they were 1.5%, 1.7% and 1.7% (3.6% at most).

@@ -8,7 +8,7 @@ from benchmarks.quality.late_labels.later_labels import measure_method
 
 
 @pytest.mark.xfail(
-    reason="K18: the held-out examples of a first snapshot have short windows",
+    reason="K18: a first snapshot's held-out controls include fraud that awaits its label",
     raises=AssertionError,
     strict=False,  # Training is seeded, but its rounding errors can depend on the CPU.
 )
