@@ -31,7 +31,8 @@ Its models under the new sample have 0.569, and retrained ones 0.588, 0.429, 0.5
 ## Files that are not in time order
 
 The last 8 rows are then not the newest, so the 8 latest timestamps replace positions of the reservoir. The last 8 stay, because a
-late row is news too. For ordered files the sample is unchanged.
+late row is news too. For ordered files the sample is unchanged. `late_labels --measure fraud_only --seeds 2` gives 0.590 and 0.433
+both before and after; quality with shuffled files was not measured.
 
 - Sorting the index by time was rejected: expiry and hidden rows search it by row.
 - Storing each node's newest rows was rejected: an overlay can hide all of them, and the sample would then depend on the compactions.
