@@ -58,6 +58,7 @@ later one replaced. [Targets](targets.md) has each target beside its measurement
 - [Local training and the server optimizer](model-training.md)
 - [Object stores and PostgreSQL as sources](remote-sources.md)
 - [Scoring epochs](scoring-epoch.md)
+- [Serving payments](serving.md)
 - [One conversion, and thousands of small parts](small-parts.md)
 - [Corrections and account updates as deltas](store-deltas.md)
 - [The model's sample of transfers](transfer-sample.md)
