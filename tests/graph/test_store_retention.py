@@ -63,7 +63,7 @@ def test_store_in_format_1_opens_and_is_read_again(bank):
     del layout["parts"], layout["bank_codes"], layout["reader_version"]
     for part in record["source"]["accounts"] + record["source"]["transfers"]:
         part |= {"path": part.pop("key"), "modified_ns": int(part.pop("revision").split(":")[1])}
-        del part["formats"], part["read_at"], part["is_refused"]
+        del part["formats"], part["is_refused"]
     checksum = compute_digest(json.dumps(record).encode())
     path.write_text(json.dumps({"format_version": 1, "checksum": checksum, "record": record}))
 
