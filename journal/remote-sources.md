@@ -48,3 +48,20 @@ spool, a damaged one is not rebuilt silently: the topic may have less than the w
 The catalog names the snapshot, because the latest metadata file can be uncommitted. PyIceberg lists the files, and the
 ordinary Parquet reader reads them by field id. `plan_files` was not used: it reads every manifest at each listing, and omits
 the sequence numbers that order label rows. Delete files are refused, as no test could write them with PyIceberg.
+
+## Speed of a first read
+Seconds, three runs each, at a load of 27 to 47 on 32 cores. The two versions ran one after the other, not alternately.
+
+| | The library | `iter_transfers` | With the ingest's prefetch |
+|---|---|---|---|
+| S3, 100 parts of 75,000 rows | 0.16-0.24 | 0.73, 0.55, 0.54 | 0.71, 0.89, 0.60 |
+| S3, 2,000 parts of 200 rows | 1.7-2.0 | 7.4, 7.9, 7.7 | 7.3, 7.4, 8.1 |
+
+The guess that `iter_transfers` waits for downloads was wrong on loopback, so the prefetch was removed again. The target of
+70% is missed. The next candidates, not profiled, are the two HEAD requests per object and the reader's cost per part.
+
+Spooling 160,000 Kafka records took 1.76, 0.95 and 0.77 s. A consumer that only fetched their bytes took 0.17, 0.19 and 0.39 s.
+
+## Compactions
+Only reasoned: the ingest could keep the stored parts that a compaction replaces. But `PartReader` reads text ids from a
+stored part's file, which VACUUM deletes. The store must instead rename those rows' parts, and a compaction can reorder rows.

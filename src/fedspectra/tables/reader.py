@@ -16,7 +16,6 @@ from fedspectra.tables.conversion import Converter
 from fedspectra.tables.feature_types import infer_feature_names
 from fedspectra.tables.formats import SharedFormats
 from fedspectra.tables.listing import list_parts
-from fedspectra.tables.page_cache import PageCacheAdvisor
 from fedspectra.tables.parts import Part
 from fedspectra.tables.read_ahead import ReadAhead
 from fedspectra.tables.source import (
@@ -109,7 +108,6 @@ def _iter_frames(table: Table) -> Iterator[pl.DataFrame]:
     streams, formats = [iter_chunks(part, table) for part in table.parts], SharedFormats()
     with (
         ThreadPoolExecutor(get_thread_count(), "reader") as pool,
-        PageCacheAdvisor(table.parts) as advisor,
         ReadAhead(streams, pool) as chunks,
     ):
         for part in table.parts:
@@ -120,7 +118,6 @@ def _iter_frames(table: Table) -> Iterator[pl.DataFrame]:
                     *WRITTEN_ID_COLUMNS.values(), EXACT_CODE_COLUMN, strict=False
                 )
             part.check_unchanged()
-            advisor.finish_part(part)
 
 
 def _concatenate_batches(batches: Iterable[pl.DataFrame]) -> pl.DataFrame:
