@@ -77,6 +77,17 @@ Four small changes followed, from the profile and from reading:
 - Partial batches start 10 microseconds apart per bank, because each record costs O(banks).
 - The weighting process collects cycles between rounds.
 
+**They show no gain, and may cost time.** Alternate runs of `--banks 3000 --quick --interval 14 --no-faults`,
+on 12 cores that the test suite also used (a load of up to 100):
+
+| Commit | Round, s | CPU-seconds per round | GiB |
+|---|---|---|---|
+| Before the four | 4.1, 3.7, 4.7 | 18.2, 18.6, 20.0 | 2.4 to 2.5 |
+| cdf8f264 | 4.9, 4.4, 4.6 | 19.2, 19.4, 18.8 | 2.4 to 2.5 |
+
+They were not measured separately, with faults, at 50 Mbit/s, or at the 10,000 banks that they are meant for,
+and have no tests of their own. Revert the last three unless an idle machine shows a gain at that size.
+
 ## Left
 
 - At 10,000 banks a replica peaked at 6.2 GiB, with the pair state of 1,000 members.
