@@ -57,4 +57,9 @@ voter would avoid the halt. `test_one_empty_replacement_waits_for_the_replica_wi
 - A review found the harness too lenient after a skip. `wait_for_commits` now counts only rounds, sampled reads use only versions whose
   header was served, and the first bank with a base version fixes its `count_versions`.
 - **Open:** the prompt checkpoint after a new configuration narrows its race and does not close it. A configuration from a peer can precede its audit
-  record, which the next save then includes, within about a second.
+  record, which a later save includes unless the replica has left by then.
+  By reading, that is why `test_copy_of_a_removed_survivor_is_restored[True]` once failed on a busy machine: restored from the removed replica alone, the
+  cluster lacks the record by which a repeated `remove-replica` knows that it is complete. The last phase could wait for a running leaver's checkpoint.
+
+**Run once each after these changes:** the 28 cases of `test_faults_under_load.py` passed on etcd 3.5.30, and the independent history check found no violation
+in 418 versions of 3 replicas and 246 of 5.
