@@ -1,5 +1,15 @@
 # Targets
 
+| Target | Latest measurement |
+|---|---|
+| 90% caught at 1 false alarm per 400 bank-days | 86% at 2.9, with an unmerged matcher |
+| 95% declared | 98% of 104 with control totals |
+| 40M accounts: a part in 1 s; all in 60 s | 3.4 s; 323 s |
+| A payment: p99 of 5 ms at 5,000 a second | 70-256 ms at 1M accounts |
+| A version replaces under 2% of the top 1% | 1.1% |
+
+`test_repeated_incidents.py` and `test_small_groups.py` failed at cdf8f264. The rest of this page describes 0da7c9bc.
+
 Detection figures are single runs on unused seeds of generators that were used for tuning. Timings are from a busy
 32-core machine, and none is of the 40M bank.
 
