@@ -31,7 +31,7 @@ accumulator per statistic, and the work went into the two causes that the table 
 | `id_gaps` measures among all delivered ids. Its smallest error went from 2.5% to 0.8%, and its drift from 0.75 to 0.5 | It had fitted the gaps within each slot, so a complete counter whose order differs from the timestamps' looked sparse, with an error up to 15 times too wide | Five more drops of 2 to 8% caught, after 6 to 21 steps. Two others after 12 and 14 steps, not 80 and 115 |
 | Slots are pooled until they have 10 rows, and a slot without a score costs a tenth of the drift | A small bank paid the drift in every slot, also in empty ones | Copies at 1 row per slot after 180 steps, not 437. Four faults were 1 to 2 steps later |
 | Thresholds: `near_copies` 9.5 to 7. Drifts: `repeated_ids` 1 to 0.5, `identical_rows` 1 to 0.75 | The highest healthy totals in 2,007 bank-days were 3.7, 0 and 1.9 | Most retries one step sooner; 180 to 112, 19 to 7 and 20 to 12 steps |
-| An alarm ends after 3 times the longest pause of its fault (12 slots at most), also if that pause had closed an incident | One intermittent fault was up to five incidents | Not measured by itself. A first pause of over 6 to 10 slots still splits the incident: it equals an end |
+| An alarm ends after 3 times the longest pause of its fault (12 slots at most), also if a pause of up to an hour had closed an incident | One intermittent fault was up to five incidents | Not measured by itself. A first pause of over 6 to 10 slots still splits the incident: it equals an end |
 
 The first two were one run: 55% of the faulty rounds flagged against 49%, but with false alarms that inflate it. Their gains are told apart by the statistic that alarmed.
 

@@ -51,8 +51,8 @@ def test_estimate_without_hubs_is_close_to_the_exact_value(monkeypatch):
     assert degrees.compute_degree_laplacian(graph) == pytest.approx(exact, rel=0.03)
 
 
-@pytest.mark.parametrize(("row_count", "copy_count"), [(1, 1), (3, 1), (1, 6)])
-def test_slot_of_very_few_transfers_has_no_score_of_their_content(row_count, copy_count):
+def list_scored_kinds(row_count, copy_count):
+    """Return the kinds scored in each slot, which has `row_count` rows `copy_count` times."""
     feed = create_feed(history_days=2)
     history, slots = feed.transfers.filter(step=0), feed.transfers.filter(pl.col("step") > 0)
     slots = slots.group_by("step", maintain_order=True).tail(row_count).select(history.columns)
@@ -62,7 +62,16 @@ def test_slot_of_very_few_transfers_has_no_score_of_their_content(row_count, cop
     intervals = []
     for start in range(len(history), len(rows), row_count * copy_count):
         intervals += monitor.add_rows(graph, start, start + row_count * copy_count, ())
-    names = {name for each in intervals if each.start_time > HISTORY_END for name in each.scores}
-    assert "volume" in names
-    kinds = {STATISTICS[name].kind for name in names - {"dense_block"}}
-    assert kinds == ({"drop"} if row_count == copy_count == 1 else {"drop", "duplicate"})
+    scores = [each.scores for each in intervals if each.start_time > HISTORY_END and each.weight]
+    assert any("volume" in each for each in scores)
+    return [{STATISTICS[name].kind for name in each.keys() - {"dense_block"}} for each in scores]
+
+
+@pytest.mark.parametrize("row_count", [1, 3])
+def test_slots_of_very_few_transfers_have_one_score_of_their_content_per_ten_rows(row_count):
+    slots = [slot for slot, kinds in enumerate(list_scored_kinds(row_count, 1)) if kinds - {"drop"}]
+    assert row_count * np.diff(slots).min() >= 10
+
+
+def test_copies_of_very_few_transfers_have_no_score_of_their_content():
+    assert set().union(*list_scored_kinds(1, 6)) == {"drop", "duplicate"}

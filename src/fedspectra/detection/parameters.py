@@ -31,9 +31,7 @@ class Parameters(msgspec.Struct, frozen=True, kw_only=True):
     pause_multiple: float = 3.0
     """An intermittent fault ends after this multiple of its longest pause, in healthy slots."""
     max_pause_slot_count: float = 12.0
-    """A longer pause counts as this one."""
-    max_recurrence_seconds: int = 10_800
-    """An alarm within this time of the end of one of the same statistic follows a pause."""
+    """A longer pause counts as this one within an incident, and as none between two."""
     unscored_weight: float = 0.1
     """Scales an interval's weight for a statistic without a score, unless it is supporting."""
     support_limit: float = 0.5
