@@ -76,7 +76,55 @@ the mailbox, and compute its ratios at the banks. That was not tried.
   way, or 112 bits per row. The first key of each certified key is now stored.
 - **One mailbox in memory.** Items are resent, so replication would buy nothing.
 
+## A second matcher, not adopted
+`benchmarks/alternatives/matching-history-digits.patch` applies to df98cb6c with `git apply`, and has its tests and docs. It adds:
+
+1. **Faults in the history.** Daily unmatched shares, with the third of the peers that agree best on the other days. Both directions must show the fault.
+2. **A third key,** the last three digits of an amount that is not round. Pairs with a key on mixed rails rose from about 35% to at least 78%.
+   It shows those digits to a bank that a wrong code names.
+3. **Two exchanges per round,** before and after training, so that a bank matches the rows of the same round.
+4. **Other evidence:** late shares per pair, an allowance by each slot's share of batch credits, and less weight for failures within one pair.
+
+Matching alone, through the real envelopes, on the tuning seed 1000 of `mixed_rails`, `instant_rail`, `wide_network` and `clearing_network`
+(`python -m benchmarks.matching`; 57 faults, 372 healthy bank-days, one run each):
+
+| | Caught | In time | False alarms | Largest round | Largest start |
+|---|---|---|---|---|---|
+| The present matcher | 31 | 17 | 0 | 37 KB | 7 MB |
+| The patch | 31 | 20 | 0 | 78 KB | 12 MB |
+
+Three faults from the history were flagged after 2 steps, against 36, 37 and never. Many short faults were flagged a step earlier. Two others were
+lost, and four faults took at least an hour longer. The changes were not measured one by one, nor with the other statistics, nor on unused seeds.
+
+**Why not:** it catches no more, exceeds 64 KB per round, and has false alarms on other tuning seeds. The present matcher was not run on those
+seeds, so it may have them too. Changes 1 and 3 appear to cause the gains, so the next attempt should port only those two.
+
+The steps below are from a replay without envelopes: 28 tuning consortia, 180 faults other than copies and whole-feed faults, and 1,583
+bank-days without a fault. They count alarms between a faulty bank's incidents too.
+
+| Step | Caught | In time | Faulty rounds | Alarms without a fault (at healthy banks) |
+|---|---|---|---|---|
+| Changes 2 to 4; a bug disabled change 1 at all but one bank per consortium | 94 | 58 | 34% | 20 (12) |
+| The same with narrower tolerances | 98 | 65 | 37% | 21 (14) |
+| The first with change 1, and the present tolerances for bulk rows and stalled slots | 95 | 61 | 44% | 14 (7) |
+
+The patch has a higher alarm level than the last step. Five alarms at healthy banks remained in the nine consortia that were run again.
+
+What failed:
+- **The digit key was expected to fix mixed rails, and did not:** 13 of 49 faults are caught there. The limit is the tolerance. Pairs' baselines range from 0 to 25%,
+  and during a posting up to 90% of a healthy bank's counterparties' credits are unmatched, probably from direct debits and payrolls booked as one debit.
+- **A matched share cannot select a weak key.** With 700 values most unrelated rows match, and about 30% do with 16 bits in a busy pair.
+  The patch correlates the two histograms instead.
+- **A rise within the history flagged over ten healthy banks of 240** on mixed rails. Most had the pattern of an unexported product that pauses
+  at weekends. With three earlier days or fewer, missing rows must now rise by a further 15%.
+- **A watermark from the export's arrival alone,** with a hold of at most 8 slots, had 21 alarms in 1,441 bank-days.
+
+Misses that remain, by group: losses that span the history; losses of credits alone; wrong accounts at banks with pseudonyms; faults of a few slots
+or during postings; test traffic with few counterparties; stalled jobs. The present matcher also takes an hourly feed's daytime exports
+for bulk postings, which delays their evidence; the patch compares with the previous export.
+
 ## Open
+- Counts per period through the mailbox were not built, so the coordinators still keep totals and pair state.
 - Each handshake or renewal scans the 7-day history twice, and a bank with thousands of peers has one in most rounds.
   Renewals should be batched, and a peer's new sessions limited.
 - Matching was not run at 10,000 banks or on banks of a million accounts, and at 400 only around one hub. The mailbox was not
