@@ -84,3 +84,8 @@ completed looked like a reused name; a row that returns to its part within an ho
 The extended generator also showed that `n=29/` as a directory of account updates adds a feature, so that no export
 repeats another and an omitted account stays without a conflict. That is the documented rule, and such a bank needs `mode`.
 Undated exports that are first read in one ingest count as one delivery, so ids that one of them omits go unnoticed too.
+
+With four new kinds of histories, seeds 10000 to 12047 gave five wrong ones: a reused number beside a later edit, and a new
+shard of a reused number. After their fix, the unused seeds 20000 to 22047 (21,080 ingests) gave no wrong value. The ordinary
+and declared kinds had no conflict, and the new kinds had one for 3% to 7% of the checked ids. The generator keeps the
+documented limits: its cycles have at least seven numbers.
