@@ -1,7 +1,7 @@
 """What a bank's labels say about its current graph."""
 
 import logging
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 from numpy.typing import NDArray
@@ -56,6 +56,7 @@ def read_bank_labels(
     of labels.
     """
     log = log or update_label_log(LabelLog(), graph, None, class_count)
+    log = replace(log, entries=log.entries[log.entries["label"] < class_count])
     entries = log.entries[(log.entries["label"] > 0) & (log.window is not None)]
     pending_counts = _estimate_pending_counts(log, class_count)
     inputs = _remove_invalid_labels(graph, class_count)

@@ -69,7 +69,11 @@ def update_label_log(
     class_count: int,
     label_delay_days: float = DEFAULT_LABEL_DELAY_DAYS,
 ) -> LabelLog:
-    """Return the log as of `graph`. `previous` is the snapshot of `log`, if it is available."""
+    """Return the log as of `graph`. `previous` is the snapshot of `log`, if it is available.
+
+    It keeps the classes that `log` has, also beyond `class_count`, for a return to their model.
+    """
+    class_count = max(class_count, int(log.entries["label"].max(initial=0)) + 1)
     window = estimate_window(graph)
     if window is None:
         return LabelLog(log.entries)

@@ -46,7 +46,7 @@ class TrainingSet:
         self.builder = InputBuilder(graph, model, labels=self._labels.inputs)
         self._stored: StoredStratum | None = None
         if examples.segments and examples.log.window:
-            self._stored = StoredStratum(examples, graph, self._labels)
+            self._stored = StoredStratum(examples, graph, self._labels, model, hop_count)
         stored_count = self._stored.fraud_count if self._stored else 0.0
         counts = self._labels.target_counts
         self.class_counts = counts + self._labels.pending_counts

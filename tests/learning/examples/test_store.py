@@ -58,7 +58,7 @@ def test_later_format_is_refused_and_left_intact(tmp_path, monkeypatch):
     store_examples(tmp_path, day=35)
     paths = set(tmp_path.iterdir())
     monkeypatch.setattr(store, "FORMAT_VERSION", 0)
-    with pytest.raises(ConfigurationError, match="has format version 2"):
+    with pytest.raises(ConfigurationError, match="has format version 3"):
         store_examples(tmp_path)
     assert set(tmp_path.iterdir()) == paths
 

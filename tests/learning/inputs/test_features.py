@@ -6,8 +6,8 @@ from fedspectra.learning.inputs.features import (
     create_feature_encoder,
     encode_accounts,
     estimate_feature_statistics,
-    get_encoded_size,
 )
+from fedspectra.protocol.feature_layout import get_view_count
 
 VALUES = np.random.default_rng(0).lognormal(0, 1, 1000)
 
@@ -16,7 +16,7 @@ def encode_column(values):
     """Return the views of one feature: standardized, two periodic ones, and the flag."""
     accounts = pl.DataFrame({"account_id": np.arange(len(values)), "value": np.float32(values)})
     graph = build_graph(accounts, pl.DataFrame({"src": [0], "dst": [1]}))
-    output = np.zeros((len(values), get_encoded_size(1)), np.float32)
+    output = np.zeros((len(values), get_view_count(1)), np.float32)
     encoder = create_feature_encoder(
         graph, ("value",), estimate_feature_statistics(graph, ("value",))
     )

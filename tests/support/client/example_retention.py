@@ -64,4 +64,4 @@ class Bank:
 def count_trained_fraud(current, *incidents):
     examples = exclude_incidents(current.derived.examples, create_version(*incidents))
     labels = read_bank_labels(current.graph, 2, examples.log)
-    return StoredStratum(examples, current.graph, labels).fraud_count
+    return StoredStratum(examples, current.graph, labels, examples.model, 1).fraud_count

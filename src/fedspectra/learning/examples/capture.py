@@ -75,7 +75,7 @@ class ExampleSource:
         examples["start"], examples["cutoff"] = self.window.start, cutoff
         examples["activity"] = _encode_activity(graph, nodes, Window(self.window.start, cutoff))
         subgraph = sample_subgraph(builder, rows, hop_count).convert_inputs(quantize_inputs)
-        return Segment(examples, _list_evidence(builder, nodes), subgraph)
+        return Segment(examples, _list_evidence(builder, nodes), subgraph, self.model)
 
 
 def _limit_rows(

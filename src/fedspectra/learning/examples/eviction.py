@@ -60,6 +60,7 @@ def limit_segments(segments: Sequence[Segment], log: LabelLog) -> tuple[Segment,
         # Only segments of similar size merge, so an example is rewritten a few times at most.
         while len(group) > 1 and (
             group[-2].byte_count < 2 * group[-1].byte_count < _MERGED_BYTE_COUNT
+            and group[-2].model == group[-1].model
         ):
             group[-2:] = [concatenate_segments(group[-2:])]
     for group in (old, recent):

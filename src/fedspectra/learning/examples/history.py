@@ -108,7 +108,7 @@ class Examples:
     cohort_time: float | None = None
     """The cutoff of the latest cohort."""
     model: ModelSpec | None = None
-    """The model whose inputs `segments` hold."""
+    """The model of the latest snapshot. Earlier segments can be of others."""
     incidents: tuple[Interval, ...] = ()
     """Training skips the examples that these touch. They are not stored."""
     faulty_cutoffs: tuple[Interval, ...] = ()
@@ -224,9 +224,6 @@ def advance_examples(
     settings, origin = settings or ExampleSettings(), examples.origin or Origin("", None, 0.0)
     if origin.snapshot_id != graph.snapshot_id:
         origin = origin.advance_to_snapshot(graph, previous)
-    if examples.segments and examples.model != model:
-        logger.warning("Discarding the stored training examples, which are of another model.")
-        examples = Examples(examples.log).mark_uncaptured_labels()
     log = update_label_log(
         examples.log, graph, previous, model.class_count, settings.label_delay_days
     )

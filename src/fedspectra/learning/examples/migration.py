@@ -94,4 +94,4 @@ def _migrate_segment(segment: Segment, aliases: UInt64Array) -> Segment:
     node_keys = resolve_aliases(subgraph.node_keys, aliases)
     if np.array_equal(node_keys, subgraph.node_keys) and np.array_equal(evidence, segment.evidence):
         return segment
-    return Segment(examples, evidence, replace(subgraph, node_keys=node_keys))
+    return Segment(examples, evidence, replace(subgraph, node_keys=node_keys), segment.model)

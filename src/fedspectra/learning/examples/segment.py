@@ -9,6 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedspectra.learning.inputs.subgraphs import Hop, Subgraph, concatenate_subgraphs
+from fedspectra.protocol.model import ModelSpec
 
 ACTIVITY_BIT_COUNT = 64
 EXAMPLE_DTYPE = np.dtype(
@@ -40,17 +41,20 @@ class Segment:
     """Of `EVIDENCE_DTYPE`: each fraud label that an example's inputs show, by its account's key."""
     subgraph: Subgraph
     """Its inputs are the result of `quantize_inputs`."""
+    model: ModelSpec
+    """The model that it was captured for. Any other reads it through `convert_subgraph`."""
     name: str = field(default_factory=lambda: uuid.uuid4().hex)
 
     @classmethod
-    def from_arrays(cls, arrays: Mapping[str, NDArray[Any]], name: str) -> "Segment":
+    def from_arrays(
+        cls, arrays: Mapping[str, NDArray[Any]], model: ModelSpec, name: str
+    ) -> "Segment":
         """Return the segment whose `export_arrays` gave `arrays`."""
         hop_count = sum(key.startswith("edge_inputs") for key in arrays)
         hops = [Hop(*(arrays[f"{key}_{hop}"] for key in Hop._fields)) for hop in range(hop_count)]
         subgraph = Subgraph(arrays["node_keys"], arrays["node_inputs"], tuple(hops))
-        return cls(
-            convert_records(arrays["examples"], EXAMPLE_DTYPE), arrays["evidence"], subgraph, name
-        )
+        examples = convert_records(arrays["examples"], EXAMPLE_DTYPE)
+        return cls(examples, arrays["evidence"], subgraph, model, name)
 
     def export_arrays(self) -> dict[str, NDArray[Any]]:
         """Return all arrays of the segment by name."""
@@ -77,7 +81,8 @@ class Segment:
         indices = np.flatnonzero(~is_removed)
         evidence = self.evidence[~is_removed[self.evidence["example"]]]
         evidence["example"] = indices.searchsorted(evidence["example"])
-        return Segment(self.examples[indices], evidence, self.subgraph.select_accounts(indices))
+        subgraph = self.subgraph.select_accounts(indices)
+        return Segment(self.examples[indices], evidence, subgraph, self.model)
 
     def find_examples_showing(self, keys: NDArray[np.uint64]) -> NDArray[np.bool_]:
         """Return whether each example's inputs show the fraud label of an account in `keys`."""
@@ -94,12 +99,13 @@ def convert_records(stored: NDArray[Any], dtype: np.dtype[Any]) -> NDArray[Any]:
 
 
 def concatenate_segments(segments: Sequence[Segment]) -> Segment:
-    """Return one segment with the examples of `segments`, in order."""
+    """Return one segment with the examples of `segments`, which have one model, in order."""
     starts = np.cumsum([0, *(len(each.examples) for each in segments[:-1])])
     evidence = np.concatenate([each.evidence for each in segments])
     evidence["example"] += np.repeat(starts, [len(each.evidence) for each in segments])
     subgraph = concatenate_subgraphs([each.subgraph for each in segments])
-    return Segment(np.concatenate([each.examples for each in segments]), evidence, subgraph)
+    examples = np.concatenate([each.examples for each in segments])
+    return Segment(examples, evidence, subgraph, segments[0].model)
 
 
 def quantize_inputs(inputs: NDArray[np.float32]) -> NDArray[np.int8]:

@@ -11,6 +11,7 @@ import fcntl
 import io
 import logging
 import os
+from collections import defaultdict
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager
 from dataclasses import replace
@@ -33,8 +34,9 @@ from fedspectra.system.files import create_directory, replace_atomically, sync_d
 
 logger = logging.getLogger(__name__)
 
-FORMAT_VERSION = 2
-"""Version 1 lacks `origin`, `aliases`, `source_time`, `retracted_at` and `is_pending`."""
+FORMAT_VERSION = 3
+"""Version 2 lacks `earlier_models`. Version 1 also lacks `origin`, `aliases`, `source_time`,
+`retracted_at` and `is_pending`."""
 _INDEX_NAME = "index"
 
 
@@ -45,6 +47,8 @@ class _Header(Message, frozen=True):
     cohort_time: float | None
     model: ModelSpec | None
     origin: Origin | None = None
+    earlier_models: list[tuple[ModelSpec, list[str]]] = []
+    """Each model but `model` that has segments, with their names."""
 
 
 class ExampleStore:
@@ -75,7 +79,10 @@ class ExampleStore:
             for name, segment in self._segments.items():
                 if not self._get_path(name).exists():
                     self._write_arrays(name, segment.export_arrays())
-            log = examples.log
+            log, earlier_models = examples.log, defaultdict(list)
+            for segment in examples.segments:
+                if segment.model != examples.model:
+                    earlier_models[segment.model].append(segment.name)
             header = _Header(
                 [*self._segments],
                 log.window,
@@ -83,6 +90,7 @@ class ExampleStore:
                 examples.cohort_time,
                 examples.model,
                 examples.origin,
+                [*earlier_models.items()],
             )
             content = np.frombuffer(msgspec.json.encode(header), np.uint8)
             index = {"header": content, "labels": log.entries, "aliases": examples.aliases}
@@ -114,12 +122,13 @@ class ExampleStore:
         if (index := self._read_arrays(_INDEX_NAME)) is None:
             return None
         header = msgspec.json.decode(index["header"].tobytes(), type=_Header)
+        models = {name: model for model, names in header.earlier_models for name in names}
         segments = []
         for name in header.segment_names:
             if name in self._segments:
                 segments.append(self._segments[name])
-            elif arrays := self._read_arrays(name):
-                segments.append(Segment.from_arrays(arrays, name))
+            elif header.model and (arrays := self._read_arrays(name)):
+                segments.append(Segment.from_arrays(arrays, models.get(name, header.model), name))
         self._segments = {segment.name: segment for segment in segments}
         is_outdated = int(index["format_version"]) == 1
         entries = convert_records(index["labels"], ENTRY_DTYPE)
@@ -146,7 +155,7 @@ class ExampleStore:
         except Exception as error:  # Damaged ZIP and NPY headers raise many types.
             logger.warning("%s is damaged, so its training examples are lost: %s", path, error)
             return None
-        if version not in (1, FORMAT_VERSION):
+        if not 1 <= version <= FORMAT_VERSION:
             raise ConfigurationError(
                 f"{path} has format version {version}, but this release reads version "
                 f"{FORMAT_VERSION}. Install the release that wrote it."

@@ -9,12 +9,14 @@ from fedspectra.arrays import Float64Array, Int64Array, UInt64Array
 from fedspectra.graph.version import Graph
 from fedspectra.learning.bank_labels import BankLabels
 from fedspectra.learning.batch import Batch
+from fedspectra.learning.examples.conversion import convert_subgraph
 from fedspectra.learning.examples.eviction import find_touched_examples
 from fedspectra.learning.examples.history import Examples
 from fedspectra.learning.examples.segment import restore_inputs
 from fedspectra.learning.inputs.subgraphs import Subgraph, concatenate_subgraphs
 from fedspectra.learning.label_log import find_account_rows
 from fedspectra.learning.labels import HELD_OUT_PERCENT, allocate_sample
+from fedspectra.protocol.model import ModelSpec
 
 _OUTDATED_WINDOW_SHARE = 0.2
 _MIN_WINDOW_SHARE = 0.1
@@ -27,14 +29,24 @@ class StoredStratum:
 
     A case is an example that ends within the label delay before its account's fraud label, and
     shows a transfer. A control is an example of an account that counts as legitimate.
+    The batches have the inputs of `model`, whose network has `hop_count` hops.
     """
 
-    def __init__(self, examples: Examples, graph: Graph, bank_labels: BankLabels) -> None:
+    def __init__(
+        self,
+        examples: Examples,
+        graph: Graph,
+        bank_labels: BankLabels,
+        model: ModelSpec,
+        hop_count: int,
+    ) -> None:
         log, self._segments = examples.log, examples.segments
+        self._model, self._hop_count = model, hop_count
         assert log.window is not None
         table = np.concatenate([segment.examples for segment in self._segments])
         entries, rows = log.find_entries(table["key"]), find_account_rows(graph, table["key"])
         is_valid = ~_find_invalid_examples(examples, graph.read_undecided_keys())
+        is_valid &= entries["label"] < model.class_count
         ages = log.window.end - table["cutoff"]
         self._labels, self._is_held_out = entries["label"], table["key"] % 100 < HELD_OUT_PERCENT
         self._class_counts = (bank_labels.target_counts + bank_labels.pending_counts).clip(min=1)
@@ -130,7 +142,12 @@ class StoredStratum:
         parts = np.split(indices, indices.searchsorted(starts[1:]))
         return concatenate_subgraphs(
             [
-                segment.subgraph.select_accounts(part - start)
+                convert_subgraph(
+                    segment.subgraph.select_accounts(part - start),
+                    segment.model,
+                    self._model,
+                    self._hop_count,
+                )
                 for segment, part, start in zip(self._segments, parts, starts, strict=True)
             ]
         )

@@ -20,11 +20,7 @@ from fedspectra.learning.inputs.faults import (
     draw_simulation,
     simulate_fault,
 )
-from fedspectra.learning.inputs.features import (
-    create_feature_encoder,
-    get_encoded_size,
-    get_sketch_size,
-)
+from fedspectra.learning.inputs.features import create_feature_encoder
 from fedspectra.learning.inputs.label_evidence import (
     PADDING_SIZE,
     LabelSets,
@@ -55,6 +51,7 @@ from fedspectra.learning.inputs.transfer_statistics import (
     NODE_STATISTIC_COUNT,
 )
 from fedspectra.learning.network import Block, NetworkShape
+from fedspectra.protocol.feature_layout import get_feature_input_size, get_sketch_size
 from fedspectra.protocol.model import ModelSpec
 
 _CHUNK_SIZE = 2048
@@ -66,8 +63,7 @@ _MIN_SINGLE_BATCH_ROW_COUNT = 1 << 26
 
 def get_network_shape(model: ModelSpec) -> NetworkShape:
     """Return the sizes of the inputs that `InputBuilder` builds for `model`."""
-    feature_count = len(model.feature_names)
-    feature_size = get_encoded_size(feature_count) + 2 * get_sketch_size(feature_count)
+    feature_size = get_feature_input_size(len(model.feature_names))
     return NetworkShape(
         node_input_size=feature_size + NODE_STATISTIC_COUNT + CONTEXT_SIZE,
         edge_input_size=EDGE_STATISTIC_COUNT + get_evidence_size(model.class_count),

@@ -1,6 +1,5 @@
 """Normalization of account features. Its statistics never leave the bank."""
 
-import math
 from typing import NamedTuple
 
 import numpy as np
@@ -13,27 +12,19 @@ from fedspectra.kernels.memory import prefetch
 from fedspectra.kernels.simd import Vector, absolute, define_vectors, store, where
 from fedspectra.learning.inputs.approximations import approximate_sine, compress_tails
 from fedspectra.protocol.errors import InputError
+from fedspectra.protocol.feature_layout import (
+    MAX_NARROW_FEATURE_COUNT,
+    MAX_SKETCH_SIZE,
+    get_sketch_weights,
+)
 
-MAX_SKETCH_SIZE = 32
-"""Trained models depend on this value. A vector has a lane for each column of a sketch."""
 load, broadcast, get_lane_indices = define_vectors(MAX_SKETCH_SIZE)
-MAX_NARROW_FEATURE_COUNT = 128
 _MAX_SAMPLE_ROW_COUNT = 4096
 _MAX_SAMPLE_CELL_COUNT = 1 << 22
 _WINSORIZED_SHARE = 0.05
 _LOG_RESOLUTION = np.float32(256)
 _CYCLES_PER_OCTAVE = np.float32(0.08)
 _SINE_AMPLITUDE = np.float32(0.7)
-
-
-def get_encoded_size(feature_count: int) -> int:
-    """Return the column count of `encode_accounts`."""
-    return 4 * feature_count if feature_count <= MAX_NARROW_FEATURE_COUNT else feature_count
-
-
-def get_sketch_size(feature_count: int) -> int:
-    """Return the number of lanes that `compute_sketch` uses."""
-    return min(feature_count, MAX_SKETCH_SIZE)
 
 
 class FeatureEncoder(NamedTuple):
@@ -58,7 +49,7 @@ def create_feature_encoder(
     """Return the encoder of `feature_names`, with `statistics` of `estimate_feature_statistics`."""
     count, columns = len(feature_names), _find_columns(graph.feature_names, feature_names)
     coefficients = np.zeros((3, count + MAX_SKETCH_SIZE), np.float32)
-    coefficients[:2, :count], coefficients[2, :count] = statistics, _get_sketch_weights(count)
+    coefficients[:2, :count], coefficients[2, :count] = statistics, get_sketch_weights(count)
     is_ordered = graph.feature_names[:count] == tuple(feature_names)
     return FeatureEncoder(graph.features, columns, is_ordered, coefficients)
 
@@ -116,13 +107,6 @@ def _compute_mean(values: NDArray[np.float64]) -> float:
     for value in values:
         total += value
     return total / len(values)
-
-
-def _get_sketch_weights(feature_count: int) -> NDArray[np.float64]:
-    """Return each feature's signed weight in its sketch column, the same at every bank."""
-    indices = np.arange(feature_count, dtype=np.uint32)
-    signs = np.where((indices * np.uint32(0x9E3779B1)) >> 31, -1.0, 1.0)
-    return signs / math.sqrt(max(feature_count / MAX_SKETCH_SIZE, 1.0))
 
 
 @compile_inline_kernel

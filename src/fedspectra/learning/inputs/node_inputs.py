@@ -11,7 +11,6 @@ from fedspectra.kernels.compilation import compile_inline_kernel, compile_kernel
 from fedspectra.kernels.memory import PREFETCH_BURST, prefetch_burst
 from fedspectra.learning.inputs.approximations import encode_count
 from fedspectra.learning.inputs.features import (
-    MAX_SKETCH_SIZE,
     FeatureEncoder,
     broadcast,
     compute_sketch,
@@ -30,6 +29,7 @@ from fedspectra.learning.inputs.transfer_statistics import (
     summarize_nodes,
 )
 from fedspectra.learning.states import compute_scale, quantize_values
+from fedspectra.protocol.feature_layout import MAX_SKETCH_SIZE
 
 CONTEXT_SIZE = 2
 LINK_STATISTIC_COUNT = 3
