@@ -56,10 +56,21 @@ voter would avoid the halt. `test_one_empty_replacement_waits_for_the_replica_wi
   perhaps no quorum, so the repetition also accepts the signed configuration of any one replica as proof.
 - A review found the harness too lenient after a skip. `wait_for_commits` now counts only rounds, sampled reads use only versions whose
   header was served, and the first bank with a base version fixes its `count_versions`.
-- **Open:** the prompt checkpoint after a new configuration narrows its race and does not close it. A configuration from a peer can precede its audit
-  record, which a later save includes unless the replica has left by then.
-  By reading, that is why `test_copy_of_a_removed_survivor_is_restored[True]` once failed on a busy machine: restored from the removed replica alone, the
-  cluster lacks the record by which a repeated `remove-replica` knows that it is complete. The last phase could wait for a running leaver's checkpoint.
+- `test_copy_of_a_removed_survivor_is_restored[True]` failed rarely: the removed replica's checkpoint lacked the record by which a repeated
+  `remove-replica` knows that it is complete. A prompt save after each configuration only narrowed that race. The last phase now waits for the
+  checkpoint of a leaving replica that answers. A test with a slow checkpoint failed before, and passes.
 
 **Run once each after these changes:** the 28 cases of `test_faults_under_load.py` passed on etcd 3.5.30, and the independent history check found no violation
 in 418 versions of 3 replicas and 246 of 5.
+
+## Independent check
+
+- **As an operator,** with 3 and with 5 replicas, three real banks and an open incident: a rolling upgrade from 0.3, one bank left on 0.3, then a restore
+  of a survivor, of a backup of each release after the loss of every disk, and of a bare majority. The incident stayed open with its id, a revocation after
+  0.3's backup survived, every bank contributed within 13 s, and `verify` passed each time.
+- **The history check** with a new seed: no violation in 257 versions of 3 replicas and 232 of 5.
+- **Checks that had become less strict.** The checker accepted a skip at any time, so a cluster that skipped at every restart would have passed; a fault that
+  touches no disk must now cause none. The test of silent voters beside a restore no longer started the cluster, and no test refused a backup
+  without the latest model. Both do again.
+- **The two halt scripts that do not pass.** `empty_replacement` reads a skipped number and cannot parse the 404; its successor requires that 404.
+  `one_empty_replacement` asks for a start that loses a version in the state that its successor builds.

@@ -27,6 +27,8 @@ class Replica(ControlledProcess):
         seeded_bug: str | None,
     ) -> None:
         self.name = name
+        self.disk_fault_count = 0
+        """How often the disk was emptied, rolled back, damaged or restored."""
         self.data_directory = directory / "data" / machine_name
         self._copy_directory = directory / "copies" / machine_name
         self.kit_directory = directory / "kits" / "replicas" / machine_name
@@ -50,6 +52,7 @@ class Replica(ControlledProcess):
     async def destroy(self) -> None:
         """Kill the replica and erase its disk."""
         await self.kill()
+        self.disk_fault_count += 1
         await asyncio.to_thread(shutil.rmtree, self.data_directory, ignore_errors=True)
 
     async def copy_disk(self) -> None:
@@ -72,6 +75,7 @@ class Replica(ControlledProcess):
 
     async def start_restore(self, *options: str) -> asyncio.subprocess.Process:
         """Start the operator's `restore` command on this stopped replica."""
+        self.disk_fault_count += 1
         return await asyncio.create_subprocess_exec(
             *(sys.executable, "-m", "fedspectra", "restore", self.kit_directory, *options),
             f"--data-directory={self.data_directory}",
@@ -85,6 +89,7 @@ class Replica(ControlledProcess):
 
     def flip_bits(self, pattern: str, file_count: int, generator: random.Random) -> None:
         """Flip one bit of a non-zero byte in up to `file_count` files that match `pattern`."""
+        self.disk_fault_count += 1
         paths = sorted(path for path in self.data_directory.glob(pattern) if path.is_file())
         for path in generator.sample(paths, min(file_count, len(paths))):
             # etcd preallocates its files with zeros, where a flipped bit would not be read.

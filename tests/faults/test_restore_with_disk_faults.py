@@ -5,7 +5,7 @@ from random import Random
 
 import pytest
 
-from tests.faults.cluster import Cluster, ClusterSettings, run_cluster
+from tests.faults.cluster import Cluster, ClusterSettings, run_cluster, verify_versions
 from tests.faults.injection import restores
 from tests.faults.injection.targets import OUTAGE_DURATION, kill_all
 from tests.faults.load import Workload
@@ -102,9 +102,11 @@ async def test_silent_voters_keep_their_versions_while_a_rolled_back_one_joins_t
         restored, non_voter, rolled_back, *silent = cluster.replicas
         await cluster.start_load(Workload())
         await commit_on_three_replicas(cluster)
+        kept_version = cluster.observer.latest_version
+        path = f"/v1/versions/{kept_version}/manifest"
+        expected = await cluster.observer.read_json(silent[0].name, path)
         await kill_all([*cluster.replicas, *cluster.loads])
         await rolled_back.roll_back_disk()
-        kept_version = cluster.observer.latest_version
         await restores.restore_replica(restored, kept_version + 100)
         for replica in (restored, non_voter, rolled_back):
             await replica.start()
@@ -118,6 +120,13 @@ async def test_silent_voters_keep_their_versions_while_a_rolled_back_one_joins_t
         await kill_all(cluster.replicas)
         options = [f"--source={silent[1].data_directory}"]
         assert await restores.restore_replica(silent[0], 10**6, *options) >= kept_version
+        for replica in (restored, non_voter, rolled_back):  # They have the first restore's version.
+            (replica.data_directory / "etcd").rename(tmp_path / f"etcd-{replica.name}")
+        await cluster.recover_replicas()
+        await cluster.wait_for_contributions()
+        for replica in cluster.replicas:
+            assert await cluster.observer.read_json(replica.name, path) == expected
+        await verify_versions(tmp_path)
 
 
 async def test_leftover_restore_keeps_the_survivors_versions_after_a_majority_is_lost(tmp_path):

@@ -1,10 +1,13 @@
 """The only surviving disk is that of a replica that is leaving, or has left."""
 
+import asyncio
+
 import pytest
 
 from fedspectra.coordinator.replica import Replica
 from fedspectra.coordinator.restore import restore_replica
 from fedspectra.coordinator.server import serve_https
+from fedspectra.coordinator.storage.checkpoint import read_checkpoint
 from fedspectra.operator import replica_changes
 from fedspectra.operator.replica_changes import remove_replica
 from fedspectra.protocol.errors import InputError
@@ -67,6 +70,22 @@ async def test_restored_survivor_that_missed_its_removal_is_a_source_for_another
         await restore_copy(cluster)
         await cluster.start_replicas(1, 2, 3, 4)
         await assert_continues_history(cluster, expected)
+
+
+async def test_slow_replica_saves_the_record_of_its_removal_before_it_leaves(tmp_path, monkeypatch):
+    async with run_consortium(tmp_path, "a", 5) as (cluster, operator):
+        await commit_version(cluster)
+        config, keeper = cluster.replicas[0].config, cluster.replicas[0].checkpoints
+        read_state = keeper.read_state
+
+        async def read_state_slowly():
+            await asyncio.sleep(1.5)
+            return await read_state()
+
+        monkeypatch.setattr(keeper, "read_state", read_state_slowly)
+        await remove_replica(operator, config.name)
+        audit_log = read_checkpoint(config.data_directory).state.audit_log
+        assert "remove-replica" in [record.action for record in audit_log]
 
 
 @pytest.mark.parametrize("is_complete", [False, True])

@@ -2,6 +2,8 @@
 
 import asyncio
 
+import pytest
+
 from fedspectra.coordinator.http import messages
 from fedspectra.pki.tls import create_client_context
 from tests.support.coordinator.cluster import run_cluster
@@ -36,8 +38,9 @@ async def test_only_retired_banks_are_refused(tmp_path):
             assert "Fedspectra-Protocol: 3\r\n" in reply
 
 
-async def test_member_does_not_start_beside_a_retired_replica(tmp_path, monkeypatch):
-    async with MemberCluster(tmp_path, 3) as cluster:
+@pytest.mark.parametrize("replica_count", [3, 5])
+async def test_member_does_not_start_beside_a_retired_replica(tmp_path, monkeypatch, replica_count):
+    async with MemberCluster(tmp_path, replica_count) as cluster:
         await cluster.stop_members(2)
         with monkeypatch.context() as patch:
             patch.setattr(messages, "_VERSION_HEADERS", {})

@@ -117,9 +117,11 @@ class CheckpointKeeper:
 
         Raise UnavailableError if too few replicas can save it.
         """
-        await self._metadata.write_barrier()
-        head, state = await self.read_state()
-        await self._confirm_position(CheckpointPosition(head.header.version, _count_changes(state)))
+        await self._confirm_position(await self._read_latest_position())
+
+    async def request_latest_save(self, name: str) -> bool:
+        """Return whether replica `name` has saved every change committed before the call."""
+        return await self._request_save(name, await self._read_latest_position())
 
     async def save_position(self, history_id: str | None, position: CheckpointPosition) -> None:
         """Return once the local checkpoint has `position` of the history `history_id`.
@@ -154,6 +156,21 @@ class CheckpointKeeper:
         await self._metadata.write_barrier()
         self._operator_state = state, revision
         return head, state
+
+    async def _read_latest_position(self) -> CheckpointPosition:
+        await self._metadata.write_barrier()
+        head, state = await self.read_state()
+        return CheckpointPosition(head.header.version, _count_changes(state))
+
+    async def _request_save(self, name: str, position: CheckpointPosition) -> bool:
+        history_id = self._member.state.history_id
+        if name != self._config.name:
+            path = f"{CHECKPOINT_PATH}/{history_id}/{position.version}/{position.change_count}"
+            return await self._store.peers.request_write(name, path)
+        with contextlib.suppress(UnavailableError):
+            await self.save_position(history_id, position)
+            return True
+        return False
 
     def _has_position(self, position: CheckpointPosition) -> bool:
         return (
@@ -236,6 +253,8 @@ class CheckpointKeeper:
             await self._metadata.changed.wait()
             if store.current.sequence > sequence:
                 sequence = store.current.sequence
+                # A peer can send a configuration before the local etcd member has its record.
+                await self._metadata.write_barrier()
                 self._save_requested.set()
 
     async def _confirm_versions(self) -> None:
@@ -259,22 +278,9 @@ class CheckpointKeeper:
 
         This replica need not be among them, so one with a full or slow disk still serves versions.
         """
-        configuration, history_id = (
-            self._config.configuration.current,
-            self._member.state.history_id,
-        )
-        path = f"{CHECKPOINT_PATH}/{history_id}/{position.version}/{position.change_count}"
-
-        async def request_save(name: str) -> bool:
-            if name != self._config.name:
-                return await self._store.peers.request_write(name, path)
-            with contextlib.suppress(UnavailableError):
-                await self.save_position(history_id, position)
-                return True
-            return False
-
+        configuration, saved_count = self._config.configuration.current, 0
         names = set(configuration.names) - {configuration.leaving_name}
-        requests, saved_count = [asyncio.create_task(request_save(name)) for name in names], 0
+        requests = [asyncio.create_task(self._request_save(name, position)) for name in names]
         try:
             for request in asyncio.as_completed(requests):
                 if (saved_count := saved_count + await request) >= configuration.copy_count:

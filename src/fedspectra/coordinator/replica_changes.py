@@ -26,6 +26,9 @@ async def advance_change(replica: Replica, configuration: Configuration) -> Chan
         names = set(configuration.names) - synchronized_names - {configuration.leaving_name}
         reasons = [_describe_delay(name, reports.get(name)) for name in sorted(names)]
         return ChangeProgress(waiting_reason="; ".join(reasons))
+    if configuration.leaving_name in reports:
+        # Its disk may become the source of a restore, and cannot follow etcd after the removal.
+        await replica.checkpoints.request_latest_save(configuration.leaving_name)
     members = await membership.list_members(gateway)
     await replica.metadata.write_barrier()
     if replica.config.configuration.current.sequence != sequence:

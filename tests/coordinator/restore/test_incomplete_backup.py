@@ -91,6 +91,18 @@ async def test_backup_without_a_needed_blob_keeps_the_earlier_backup(cluster):
     assert (await restore_cluster(cluster, 100, "backup")).version == 1
 
 
+async def test_backup_without_the_latest_model_keeps_the_earlier_backup(cluster):
+    """The replica keeps running, because it could not start without that model."""
+    await cluster.replicas[0].synchronize()
+    digest = (await cluster.replicas[0].read_header(LAST_VERSION)).model_digest
+    (cluster.get_data_directory(0) / "blobs" / digest).unlink()
+    with pytest.raises(StorageError, match=f"{digest} .* after the next version"):
+        await run_backup_command(cluster)
+    assert read_backup(cluster.directory / "backup").version == 1
+    await stop_cluster(cluster, 0)
+    assert (await restore_cluster(cluster, 100, "backup")).version == 1
+
+
 async def test_backup_that_already_has_the_lost_blob_is_complete(cluster, capsys):
     await delete_blob(cluster, 1)
     await run_backup_command(cluster)

@@ -47,9 +47,10 @@ def add_saved_record(cluster, index):
 
 
 @pytest.fixture
-async def cluster(tmp_path):
-    """Three stopped replicas at version 2. The first has missed it, and the revocation of `b`."""
-    async with run_cluster(tmp_path, {"a": 1, "b": 1}, 3) as cluster:
+async def cluster(tmp_path, request):
+    """Stopped replicas at version 2, by default 3. The first has missed it, and the revocation of
+    `b`."""
+    async with run_cluster(tmp_path, {"a": 1, "b": 1}, getattr(request, "param", 3)) as cluster:
         await cluster.run_round(0, "a", "b")
         await back_up(cluster)
         await synchronize_disks(cluster)
@@ -86,6 +87,20 @@ async def test_advice_of_an_excluded_replica_keeps_every_version_and_change(clus
     await stop_cluster(cluster)
     await restore_replica(cluster.load_config(1), None, None)
     await cluster.start_replicas(0, 1, 2)
+    await assert_has_everything(cluster)
+
+
+@pytest.mark.parametrize("cluster", [5], indirect=True)
+@pytest.mark.parametrize("restored_index", [0, 1], ids=["as a source", "on that replica"])
+async def test_second_restore_keeps_what_four_excluded_replicas_have(cluster, restored_index):
+    await restore_replica(cluster.load_config(0), None, None)
+    await launch_replicas(cluster, *range(5))
+    await wait_until_excluded(cluster, 1)
+    await stop_cluster(cluster)
+    source_paths = list_directories(cluster, 1 - restored_index)
+    config = cluster.load_config(restored_index)
+    await restore_replica(config, None, None, source_paths=source_paths)
+    await cluster.start_replicas(*range(5))
     await assert_has_everything(cluster)
 
 

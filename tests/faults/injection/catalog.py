@@ -8,6 +8,7 @@ import functools
 import itertools
 import time
 from collections.abc import Awaitable, Callable
+from pathlib import Path
 from random import Random
 
 from tests.faults import history
@@ -28,15 +29,24 @@ Fault = Callable[[Cluster, Random], Awaitable[None]]
 
 
 async def inject_fault(cluster: Cluster, name: str, random: Random) -> None:
-    start = time.monotonic()
+    start, version = time.monotonic(), cluster.observer.latest_version
+    disks_before = _describe_disks(cluster)
     try:
         await FAULTS[name](cluster, random)
         await cluster.recover_replicas()
         await cluster.wait_for_commits()
+        if _describe_disks(cluster) == disks_before:
+            # The checker accepts a skip to the floor at any time.
+            origins = cluster.observer.origins
+            assert [each for each in origins if each > version and origins[each] == "restore"] == []
     except Exception as error:
         error.add_note(f"during the fault {name}; the logs are in {cluster.directory}")
         raise
     cluster.history.write_event(history.Fault(name, start, time.monotonic()))
+
+
+def _describe_disks(cluster: Cluster) -> list[tuple[Path, int]]:
+    return [(each.data_directory, each.disk_fault_count) for each in cluster.replicas]
 
 
 def _name_faults(*faults: Callable | tuple) -> dict[str, Fault]:
