@@ -9,7 +9,7 @@ import pytest
 SCRIPT = """
 import asyncio
 import psutil
-from fedspectra.coordinator import server
+from fedspectra.coordinator import process_settings, server
 
 async def fragment_heap(_):
     get_memory = lambda: psutil.Process().memory_info().rss >> 20
@@ -19,10 +19,11 @@ async def fragment_heap(_):
     retained = [small for _, small in blocks]
     del blocks
     fragmented = get_memory()
-    await asyncio.sleep(2 * server._COLLECTION_INTERVAL)
+    await asyncio.sleep(2 * process_settings._COLLECTION_INTERVAL)
     print(fragmented - initial, get_memory() - initial)
 
-server.Replica, server.serve_https, server._COLLECTION_INTERVAL = str, fragment_heap, 0.1
+server.Replica, server.serve_https = str, fragment_heap
+process_settings._COLLECTION_INTERVAL = 0.1
 asyncio.run(server.run_replica(None))
 """
 

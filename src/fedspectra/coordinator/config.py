@@ -14,6 +14,7 @@ from fedspectra.coordinator.etcd.binary import (
     find_etcd_binary,
     read_etcd_version,
 )
+from fedspectra.coordinator.http.listener import PEER_PROTOCOL
 from fedspectra.coordinator.listening import (
     Endpoint,
     find_peer_interface,
@@ -126,6 +127,7 @@ class ReplicaConfig:
             self.kit_directory,
             store.get_revoked_digests if allows_new_keys else store.get_refused_server_digests,
         )
+        context.set_alpn_protocols([PEER_PROTOCOL, "http/1.1"])
         return PeerPools(
             lambda: peers or self.peers,
             lambda peer: ConnectionPool(

@@ -34,7 +34,7 @@ async def record_handshakes(sources, closed_source):
 
     loop.connect_accepted_socket = record_handshake
     with socket.create_server(("127.0.0.1", 0)) as server, contextlib.ExitStack() as stack:
-        listener = TlsListener(server, ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER), asyncio.Protocol)
+        listener = TlsListener(ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER), asyncio.Protocol)
         accepted = []
         for source in sources:
             client = socket.create_connection(server.getsockname(), source_address=(source, 0))
@@ -46,7 +46,7 @@ async def record_handshakes(sources, closed_source):
                 client.close()
                 wait_for_event(connection, select.POLLRDHUP)
         for connection, source in accepted:
-            listener._admit_connection(connection, source)
+            listener.admit_connection(connection, source)
         async with asyncio.timeout(TIMEOUT):
             while len(handshakes) < len(sources) - sources.count(closed_source):
                 await asyncio.sleep(0)

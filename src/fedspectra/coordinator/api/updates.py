@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+from functools import partial
 
 from fedspectra.coordinator.api.context import UPLOAD_BUDGET_BYTES, ApiContext, RouteTable
 from fedspectra.coordinator.api.versions import check_known_version, get_number
@@ -24,8 +25,6 @@ ROUTES = RouteTable()
 _MAX_RESERVED_BYTES = UPLOAD_BUDGET_BYTES // 16
 """With a very large model, memory grows past the budget so that 16 uploads still fit. One bank
 can then never occupy all of them."""
-_INLINE_VALIDATION_BYTES = 128 << 10
-"""Below this size, handing the work to a thread costs more than doing it."""
 
 
 @ROUTES.add_route(
@@ -72,17 +71,16 @@ async def _receive_update(context: ApiContext, request: Request) -> Response:
     await check_known_version(replica, request)
     # While a request waits for memory, TCP flow control holds its body at the client.
     async with context.upload_budget.reserve(min(length, _MAX_RESERVED_BYTES)):
+        validate_body = partial(
+            validation.validate_update,
+            layout=layout,
+            client_id=client_id,
+            key_digest=request.identity.key_digest,
+        )
         try:
-            parts = await request.read_parts(max_bytes)
+            update = await request.parse_body(max_bytes, validate_body)
         finally:
             replica.load.uploads.finish_transfer(client_id)
-
-        def validate_parts() -> validation.ValidatedUpdate:
-            body, parts[:] = b"".join(parts), []
-            return validation.validate_update(body, layout, client_id, request.identity.key_digest)
-
-        is_small = length <= _INLINE_VALIDATION_BYTES
-        update = validate_parts() if is_small else await asyncio.to_thread(validate_parts)
         with contextlib.suppress(DeferredUpdateError):
             return create_json_response(await replica.acceptor.accept_update(update))
     # Outside the budget, which the updates that end this wait need.

@@ -16,8 +16,12 @@ from fedspectra.coordinator.etcd.gateway import (
     EtcdUnavailableError,
 )
 from fedspectra.coordinator.etcd.status import MemberStatus
-from fedspectra.coordinator.http.messages import Request, Response, create_json_response
-from fedspectra.coordinator.http.server import RequestHandler
+from fedspectra.coordinator.http.messages import (
+    Request,
+    RequestHandler,
+    Response,
+    create_json_response,
+)
 from fedspectra.coordinator.storage.loss_records import LossQueue
 from fedspectra.coordinator.upgrade import describe_retired_release
 from fedspectra.protocol.kit import ReplicaAddress

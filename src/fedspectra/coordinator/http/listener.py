@@ -20,10 +20,16 @@ from fedspectra.coordinator.http.connection_limits import (
     shut_down_connection,
 )
 from fedspectra.coordinator.http.handshake_queue import HandshakeQueue
+from fedspectra.coordinator.http.worker_pool import WorkerPool
 from fedspectra.pki.identity import get_peer_identity
 
 logger = logging.getLogger(__name__)
 
+PEER_PROTOCOL = "fedspectra-peer"
+"""A replica offers this in its ClientHello (ALPN), so that its connection is not given to a worker.
+It is not authenticated, and grants nothing else."""
+
+_CLIENT_HELLO_BYTES = 4096
 _HANDSHAKE_TIMEOUT = 20.0
 _CONNECTION_BACKLOG = 4096
 _RETRY_DELAY = 0.1
@@ -32,15 +38,15 @@ _MAX_CLOSE_POLL_COUNT = 100
 
 
 class TlsListener:
-    """Gives each connection of `listener` to a new protocol, after its handshake."""
+    """Gives each connection to a new protocol after its handshake, or else to `workers`."""
 
     def __init__(
         self,
-        listener: socket.socket,
         context: ssl.SSLContext,
         create_protocol: Callable[[], asyncio.BaseProtocol],
+        workers: WorkerPool | None = None,
     ) -> None:
-        self._listener = listener
+        self._workers = workers
         self._context = context
         self._create_protocol = create_protocol
         self._connections: WeakSet[socket.socket] = WeakSet()
@@ -49,27 +55,27 @@ class TlsListener:
         self._handshake_limiter = HandshakeLimiter()
         self._handshake_queue = HandshakeQueue()
         self._connection_limiter = ConnectionLimiter()
-        listener.setblocking(False)
-        listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)  # Connections inherit it.
-        listener.listen(_CONNECTION_BACKLOG)
 
-    async def accept_connections(self) -> NoReturn:
-        """Accept until cancelled."""
-        while True:
-            await self._wait_until_readable()
-            try:
-                for _ in range(_CONNECTION_BACKLOG):
-                    connection, (address, *_) = self._listener.accept()
-                    self._admit_connection(connection, address)
-            except (BlockingIOError, ConnectionAbortedError):
-                pass
-            except OSError as error:
-                logger.warning("accepting a connection will be repeated: %s", error)
-                await asyncio.sleep(_RETRY_DELAY)
+    async def accept_connections(self, listener: socket.socket) -> NoReturn:
+        """Accept until cancelled, and then close `listener`."""
+        with listener:
+            listener.setblocking(False)
+            listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)  # It is inherited.
+            listener.listen(_CONNECTION_BACKLOG)
+            while True:
+                await wait_until_readable(listener)
+                try:
+                    for _ in range(_CONNECTION_BACKLOG):
+                        connection, (address, *_) = listener.accept()
+                        self.admit_connection(connection, address)
+                except (BlockingIOError, ConnectionAbortedError):
+                    pass
+                except OSError as error:
+                    logger.warning("accepting a connection will be repeated: %s", error)
+                    await asyncio.sleep(_RETRY_DELAY)
 
     async def close(self) -> None:
-        """Close the listener and end every connection. No protocol gets one afterwards."""
-        self._listener.close()
+        """End every connection. No protocol gets one afterwards."""
         for connection in self._connections:
             shut_down_connection(connection)
         if self._handshakes:
@@ -82,16 +88,8 @@ class TlsListener:
                 return
             await asyncio.sleep(_CLOSE_POLL_INTERVAL)
 
-    async def _wait_until_readable(self) -> None:
-        # A cancelled `loop.sock_accept` can drop a connection without closing it.
-        loop, is_readable = asyncio.get_running_loop(), asyncio.Event()
-        loop.add_reader(descriptor := self._listener.fileno(), is_readable.set)
-        try:
-            await is_readable.wait()
-        finally:
-            loop.remove_reader(descriptor)
-
-    def _admit_connection(self, connection: socket.socket, address: str) -> None:
+    def admit_connection(self, connection: socket.socket, address: str) -> None:
+        """Take ownership of `connection`, which was accepted from `address`."""
         if not self._handshake_limiter.start_handshake(address):
             connection.close()
             return
@@ -103,6 +101,10 @@ class TlsListener:
         task.add_done_callback(self._handshakes.discard)
 
     async def _start_tls(self, connection: socket.socket, address: str) -> None:
+        if await self._offload_connection(connection):
+            self._handshake_limiter.complete_handshake(address)  # The worker has a limiter too.
+            self._unauthenticated.pop(connection, None)
+            return
         if not await self._handshake_queue.wait_for_admission(connection, address):
             self._unauthenticated.pop(connection, None)
             connection.close()
@@ -118,3 +120,25 @@ class TlsListener:
             self._handshake_limiter.complete_handshake(address)
             self._connection_limiter.add_connection(connection, get_peer_identity(transport))
         self._unauthenticated.pop(connection, None)
+
+    async def _offload_connection(self, connection: socket.socket) -> bool:
+        """Return whether a worker has taken `connection`, which is then closed in this process."""
+        if not (self._workers and self._workers.is_needed(len(self._unauthenticated))):
+            return False
+        with contextlib.suppress(OSError):
+            async with asyncio.timeout(_HANDSHAKE_TIMEOUT):
+                await wait_until_readable(connection)
+            hello = connection.recv(_CLIENT_HELLO_BYTES, socket.MSG_PEEK | socket.MSG_DONTWAIT)
+            if hello and PEER_PROTOCOL.encode() not in hello:
+                return await self._workers.send_connection(connection)
+        return False
+
+
+async def wait_until_readable(source: socket.socket) -> None:
+    """Read nothing. A cancelled `loop.sock_accept` can drop a connection without closing it."""
+    loop, is_readable = asyncio.get_running_loop(), asyncio.Event()
+    loop.add_reader(descriptor := source.fileno(), is_readable.set)
+    try:
+        await is_readable.wait()
+    finally:
+        loop.remove_reader(descriptor)

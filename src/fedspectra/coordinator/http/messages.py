@@ -2,14 +2,15 @@
 
 import asyncio
 import re
-from collections.abc import Callable, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from http import HTTPStatus
+from typing import Any, NamedTuple, Protocol, TypeVar
 
 import msgspec
 from aiohttp import web
 
-from fedspectra.pki.identity import get_peer_identity
+from fedspectra.pki.identity import Identity, get_peer_identity
 from fedspectra.protocol.errors import UnavailableError
 from fedspectra.protocol.limits import MAX_CONTROL_BYTES
 from fedspectra.protocol.wire import (
@@ -23,6 +24,10 @@ from fedspectra.protocol.wire import (
 )
 from fedspectra.transport.bodies import read_chunks
 
+Result = TypeVar("Result")
+BodyParser = Callable[[bytes], Result]
+"""A pure function that can be pickled, so that a worker process can call it."""
+
 JSON_TYPE = "application/json"
 
 _VERSION_HEADERS = {RELEASE_HEADER: RELEASE, PROTOCOL_HEADER: str(PROTOCOL_VERSION)}
@@ -31,6 +36,8 @@ _UPLOAD_GRACE_PERIOD = 10.0
 _MIN_UPLOAD_BYTES_PER_SECOND = 32 << 10
 _UPLOAD_INACTIVITY_TIMEOUT = 10.0
 """A connection that was dropped without a reset holds its share of the memory for this long."""
+_INLINE_PARSING_BYTES = 128 << 10
+"""Below this size, handing the work to a thread costs more than doing it."""
 
 _ERROR_STATUSES: dict[RejectionCode, int] = {
     "invalid": 400,
@@ -46,25 +53,82 @@ _ERROR_STATUSES: dict[RejectionCode, int] = {
 }
 
 
-class Request:
-    """A request whose head has arrived, and its sender. Header names are case-insensitive."""
+class RequestHead(NamedTuple):
+    """All that precedes a request's body, and its sender. Header names are case-insensitive."""
+
+    identity: Identity
+    method: str
+    path: str
+    query: Mapping[str, str]
+    headers: Mapping[str, str]
+    content_length: int
+
+
+class ParsedBody(NamedTuple):
+    """The result of a `BodyParser`."""
+
+    value: Any
+
+
+class Connection(Protocol):
+    """The connection of one request, in this process or in a worker."""
+
+    async def receive_body(self, parse: BodyParser[Any] | None) -> list[bytes] | ParsedBody:
+        """Return the pieces of the body, or the result of `parse` if a worker has computed it."""
+
+    def send_interim_reply(self, status: HTTPStatus) -> None:
+        """Send a 1xx reply."""
+
+
+class LocalConnection:
+    """The `Connection` of a request that this process has received."""
 
     def __init__(self, request: web.BaseRequest) -> None:
         if request.transport is None or request.transport.is_closing():
             raise RejectedError("unavailable", "the connection is closed")
         if "Transfer-Encoding" in request.headers:
             raise RejectedError("invalid", "Transfer-Encoding is refused; send Content-Length")
-        self.identity = get_peer_identity(request.transport)
-        self.method = request.method
-        self.path = request.path
-        self.query = request.query
-        self.path_parameters: dict[str, str] = {}
-        self.headers = request.headers
-        self.content_length = self.unread_bytes = request.content_length or 0
-        self.check_access: Callable[[Request], None] = lambda request: None
-        """Called once the body has arrived, because the key may have been revoked meanwhile."""
+        self.head = RequestHead(
+            get_peer_identity(request.transport),
+            request.method,
+            request.path,
+            request.query,
+            request.headers,
+            request.content_length or 0,
+        )
         self._content = request.content
         self._transport = request.transport
+
+    async def receive_body(self, parse: BodyParser[Any] | None) -> list[bytes]:
+        if self.head.headers.get("Expect", "").lower() == "100-continue":
+            self.send_interim_reply(HTTPStatus.CONTINUE)
+        length = self.head.content_length
+        timeout = _UPLOAD_GRACE_PERIOD + length / _MIN_UPLOAD_BYTES_PER_SECOND
+        try:
+            async with asyncio.timeout(timeout):
+                return await read_chunks(self._content, _UPLOAD_INACTIVITY_TIMEOUT)
+        except (TimeoutError, ConnectionError):
+            raise UnavailableError(
+                f"{length} bytes did not arrive within {timeout:.0f} s, or paused "
+                f"for {_UPLOAD_INACTIVITY_TIMEOUT:g} s"
+            ) from None
+
+    def send_interim_reply(self, status: HTTPStatus) -> None:
+        if not self._transport.is_closing():  # aiohttp has no method for this.
+            self._transport.write(f"HTTP/1.1 {status.value} {status.phrase}\r\n\r\n".encode())
+
+
+class Request:
+    """A request whose `head` has arrived on `connection`."""
+
+    def __init__(self, head: RequestHead, connection: Connection) -> None:
+        self.identity, self.method, self.path, self.query, self.headers, self.content_length = head
+        self.path_parameters: dict[str, str] = {}
+        self.unread_bytes = self.content_length
+        self.check_access: Callable[[Request], None] = lambda request: None
+        """Called once the body has arrived, because the key may have been revoked meanwhile."""
+        self.send_interim_reply = connection.send_interim_reply
+        self._connection = connection
 
     @property
     def release(self) -> str | None:
@@ -85,26 +149,34 @@ class Request:
 
     async def read_parts(self, max_bytes: int) -> list[bytes]:
         """Return the body in the pieces in which it arrived."""
-        self.check_length(max_bytes)
-        if self.headers.get("Expect", "").lower() == "100-continue":
-            self.send_interim_reply(HTTPStatus.CONTINUE)
-        timeout = _UPLOAD_GRACE_PERIOD + self.content_length / _MIN_UPLOAD_BYTES_PER_SECOND
-        try:
-            async with asyncio.timeout(timeout):
-                parts = await read_chunks(self._content, _UPLOAD_INACTIVITY_TIMEOUT)
-        except (TimeoutError, ConnectionError):
-            raise UnavailableError(
-                f"{self.content_length} bytes did not arrive within {timeout:.0f} s, or paused "
-                f"for {_UPLOAD_INACTIVITY_TIMEOUT:g} s"
-            ) from None
-        self.unread_bytes = 0
-        self.check_access(self)
+        parts = await self._receive_body(max_bytes, None)
+        assert isinstance(parts, list)
         return parts
 
-    def send_interim_reply(self, status: HTTPStatus) -> None:
-        """Send a 1xx reply, for which aiohttp has no method."""
-        if not self._transport.is_closing():
-            self._transport.write(f"HTTP/1.1 {status.value} {status.phrase}\r\n\r\n".encode())
+    async def parse_body(self, max_bytes: int, parse: BodyParser[Result]) -> Result:
+        """Return `parse(body)`. If that raises in a worker, it is called again in this process."""
+        body = await self._receive_body(max_bytes, parse)
+        return body.value if isinstance(body, ParsedBody) else await parse_parts(body, parse)
+
+    async def _receive_body(
+        self, max_bytes: int, parse: BodyParser[Any] | None
+    ) -> list[bytes] | ParsedBody:
+        self.check_length(max_bytes)
+        body = await self._connection.receive_body(parse)
+        self.unread_bytes = 0
+        self.check_access(self)
+        return body
+
+
+async def parse_parts(parts: list[bytes], parse: BodyParser[Result]) -> Result:
+    """Replace `parts` with their concatenation, and return `parse` of that."""
+
+    def join_and_parse() -> Result:
+        parts[:] = [b"".join(parts)]
+        return parse(parts[0])
+
+    is_small = sum(map(len, parts)) <= _INLINE_PARSING_BYTES
+    return join_and_parse() if is_small else await asyncio.to_thread(join_and_parse)
 
 
 @dataclass(slots=True)
@@ -122,6 +194,9 @@ class Response:
     @property
     def content_length(self) -> int:
         return sum(map(len, self.parts))
+
+
+RequestHandler = Callable[[Request], Awaitable[Response]]
 
 
 def create_json_response(message: object, status: int = 200) -> Response:

@@ -1,17 +1,23 @@
 """Serving a request handler over mutual TLS."""
 
+import contextlib
 import socket
 import ssl
-from collections.abc import Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable
 
 from aiohttp import web
 
 from fedspectra.coordinator.http.listener import TlsListener
-from fedspectra.coordinator.http.messages import Request, Response, create_error_response
+from fedspectra.coordinator.http.messages import (
+    LocalConnection,
+    Request,
+    RequestHandler,
+    Response,
+    create_error_response,
+)
+from fedspectra.coordinator.http.worker_pool import WorkerPool
 from fedspectra.protocol.wire import USER_AGENT, RejectedError
 from fedspectra.transport.bodies import create_payload
-
-RequestHandler = Callable[[Request], Awaitable[Response]]
 
 _IDLE_TIMEOUT = 3600.0
 _SHUTDOWN_TIMEOUT = 1.0
@@ -20,13 +26,29 @@ _READ_BUFFER_BYTES = 64 << 10
 
 
 async def serve_requests(
-    listener: socket.socket, context: ssl.SSLContext, handle_request: RequestHandler
+    listener: socket.socket,
+    context: ssl.SSLContext,
+    handle_request: RequestHandler,
+    workers: WorkerPool | None = None,
 ) -> None:
     """Serve until cancelled. A handler is cancelled when its connection ends."""
+    async with open_server(
+        context, lambda connection: handle_request(Request(connection.head, connection)), workers
+    ) as acceptor:
+        await acceptor.accept_connections(listener)
+
+
+@contextlib.asynccontextmanager
+async def open_server(
+    context: ssl.SSLContext,
+    create_response: Callable[[LocalConnection], Awaitable[Response]],
+    workers: WorkerPool | None = None,
+) -> AsyncIterator[TlsListener]:
+    """Serve the connections that the result is given, and end them after the block."""
 
     async def answer_request(request: web.BaseRequest) -> web.Response:
         try:
-            response = await handle_request(Request(request))
+            response = await create_response(LocalConnection(request))
         except RejectedError as error:
             response = create_error_response(error)
         headers = {
@@ -48,9 +70,9 @@ async def serve_requests(
         read_bufsize=_READ_BUFFER_BYTES,
         keepalive_timeout=_IDLE_TIMEOUT,
     )
-    acceptor = TlsListener(listener, context, server)
+    acceptor = TlsListener(context, server, workers)
     try:
-        await acceptor.accept_connections()
+        yield acceptor
     finally:
         await acceptor.close()
         # Long polls would outlast a graceful shutdown. Their clients move to another replica.

@@ -1,0 +1,185 @@
+"""The replica's end of its HTTP workers, which take TLS, HTTP and validation off its event loop.
+
+A worker has no state and decides nothing: the replica's handler answers every request, and orders
+every interim reply. So a paused replica is silent, and a lost worker only costs its connections.
+"""
+
+import asyncio
+import contextlib
+import logging
+import os
+import socket
+import subprocess
+import sys
+import time
+from collections import deque
+from collections.abc import Callable
+from http import HTTPStatus
+from pathlib import Path
+from typing import Any, NoReturn
+
+from multidict import CIMultiDict, MultiDict
+
+from fedspectra.coordinator.http.channel import Channel, Kind
+from fedspectra.coordinator.http.messages import (
+    BodyParser,
+    ParsedBody,
+    Request,
+    RequestHandler,
+    RequestHead,
+    Response,
+)
+from fedspectra.protocol.wire import RELEASE
+
+logger = logging.getLogger(__name__)
+
+BANKS_PER_WORKER = 500
+"""A smaller consortium gains less from a worker than the second process adds to each request."""
+MAX_WORKER_COUNT = 6
+_RESERVED_CORE_COUNT = 2
+_BANKS_PER_HANDSHAKE = 2
+"""Estimates the number of banks from the waiting handshakes, until the replica has read it."""
+_SIZE_CHECK_INTERVAL = 0.2
+_RESTART_DELAY = 5.0
+_SEND_TIMEOUT = 5.0
+_SEND_RETRY_DELAY = 0.1
+
+
+class WorkerPool:
+    """Runs one worker per `BANKS_PER_WORKER` of `get_bank_count()`, as far as there are cores."""
+
+    def __init__(
+        self, kit_directory: Path, handle_request: RequestHandler, get_bank_count: Callable[[], int]
+    ) -> None:
+        self._kit_directory = kit_directory
+        self._handle_request = handle_request
+        self._get_bank_count = get_bank_count
+        spare_core_count = len(os.sched_getaffinity(0)) - _RESERVED_CORE_COUNT
+        self._max_count = min(max(spare_core_count, 1), MAX_WORKER_COUNT)
+        self._target_count = 0
+        self._inboxes: deque[socket.socket] = deque()
+        """For each running worker, the socket on which it receives connections."""
+        self._send_lock = asyncio.Lock()
+
+    def is_needed(self, handshake_count: int) -> bool:
+        """Return whether workers should get new connections, of which `handshake_count` wait."""
+        bank_count = max(self._get_bank_count(), _BANKS_PER_HANDSHAKE * handshake_count)
+        count = min(bank_count // BANKS_PER_WORKER, self._max_count)
+        self._target_count = max(self._target_count, count)
+        return self._target_count > 0
+
+    async def send_connection(self, connection: socket.socket) -> bool:
+        """Give `connection` to the next worker and close it here, or return False if none can."""
+        deadline = time.monotonic() + _SEND_TIMEOUT
+        async with self._send_lock:
+            while time.monotonic() < deadline:
+                for _ in range(len(self._inboxes)):
+                    self._inboxes.rotate()
+                    with contextlib.suppress(OSError):  # A starting worker's inbox can be full.
+                        socket.send_fds(self._inboxes[0], [b"\0"], [connection.fileno()])
+                        connection.close()
+                        return True
+                await asyncio.sleep(_SEND_RETRY_DELAY)
+        return False
+
+    async def run(self) -> None:
+        """Start the workers that are needed, and replace those that end, until cancelled."""
+        started_count = 0
+        async with asyncio.TaskGroup() as tasks:
+            while True:
+                self.is_needed(0)
+                for _ in range(started_count, started_count := self._target_count):
+                    tasks.create_task(self._supervise_worker())
+                await asyncio.sleep(_SIZE_CHECK_INTERVAL)
+
+    async def _supervise_worker(self) -> NoReturn:
+        while True:
+            try:
+                cause = f"exit status {await self._run_worker()}"
+            except OSError as error:
+                cause = str(error)
+            logger.warning("an HTTP worker has ended (%s), and will be replaced", cause)
+            await asyncio.sleep(_RESTART_DELAY)
+
+    async def _run_worker(self) -> int:
+        """Return the exit status of one worker process, after answering all its requests."""
+        with contextlib.ExitStack() as stack:
+            end, worker_end = map(stack.enter_context, socket.socketpair())
+            inbox, worker_inbox = map(
+                stack.enter_context, socket.socketpair(type=socket.SOCK_SEQPACKET)
+            )
+            descriptors = worker_end.fileno(), worker_inbox.fileno()
+            arguments = map(str, (RELEASE, self._kit_directory, *descriptors))
+            process = subprocess.Popen(
+                [sys.executable, "-P", "-m", f"{__package__}.worker", *arguments],
+                stdin=subprocess.DEVNULL,
+                pass_fds=descriptors,
+                env=os.environ | {"OPENBLAS_NUM_THREADS": "1"},
+            )
+            stack.enter_context(process)
+            stack.callback(process.kill)
+            worker_end.close()
+            worker_inbox.close()
+            inbox.setblocking(False)
+            channel = stack.enter_context(contextlib.closing(await Channel.connect(end.dup())))
+            self._inboxes.append(inbox)
+            stack.callback(self._inboxes.remove, inbox)
+            await _answer_requests(channel, self._handle_request)
+        return process.returncode
+
+
+class _WorkerConnection:
+    """The `Connection` of the request `request_id` at the other end of `channel`."""
+
+    task: asyncio.Task[None]
+    body: asyncio.Future[list[bytes] | ParsedBody | Exception]
+
+    def __init__(self, channel: Channel, request_id: int) -> None:
+        self._channel, self._request_id = channel, request_id
+
+    async def receive_body(self, parse: BodyParser[Any] | None) -> list[bytes] | ParsedBody:
+        self.body = asyncio.get_running_loop().create_future()
+        self._channel.send_message(Kind.READ, self._request_id, parse)
+        if isinstance(result := await self.body, Exception):
+            raise result
+        return result
+
+    def send_interim_reply(self, status: HTTPStatus) -> None:
+        self._channel.send_message(Kind.INTERIM, self._request_id, status)
+
+
+async def _answer_requests(channel: Channel, handle_request: RequestHandler) -> None:
+    """Return once the worker has ended. That cancels the handlers of its requests."""
+    connections: dict[int, _WorkerConnection] = {}
+
+    async def answer_request(request_id: int, request: Request) -> None:
+        try:
+            response = await handle_request(request)
+        except Exception:
+            logger.exception("%s %s failed", request.method, request.path)
+            response = Response(status=HTTPStatus.INTERNAL_SERVER_ERROR)
+        connections.pop(request_id, None)
+        channel.send_message(Kind.RESPONSE, request_id, response)
+
+    def start_request(request_id: int, fields: Any) -> None:
+        identity, method, path, query, headers, length = fields
+        head = RequestHead(identity, method, path, MultiDict(query), CIMultiDict(headers), length)
+        new = connections[request_id] = _WorkerConnection(channel, request_id)
+        new.task = asyncio.create_task(answer_request(request_id, Request(head, new)))
+
+    try:
+        async for kind, request_id, payload in channel.receive_messages():
+            if kind is Kind.REQUEST:
+                start_request(request_id, payload)
+            elif kind is Kind.LOG:
+                logging.getLogger(payload.name).handle(payload)
+            elif request_id not in connections:
+                pass  # The response has crossed this message.
+            elif kind is Kind.DISCONNECT:
+                connections.pop(request_id).task.cancel()
+            elif not connections[request_id].body.done():
+                connections[request_id].body.set_result(payload)
+            del payload
+    finally:
+        for connection in connections.values():
+            connection.task.cancel()
