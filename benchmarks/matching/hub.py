@@ -48,9 +48,8 @@ def main() -> None:
     series["hub"] = create_series(0, pl.concat(rows.values()).sort("step"))
     network = MatchingNetwork(series)
     for step in range(STEP_COUNT + 1):
-        for name, each in series.items():
-            evidence = network.run_bank(name, each.get_snapshot(step), step)
-        network.deliver_items(step)
+        graphs = {name: each.get_snapshot(step) for name, each in series.items()}
+        evidence = network.run_round(step, graphs, {})["hub"]
     scores = evidence["matching"].intervals[0].scores.values()
     assert not any(score.deviation for score in scores), f"the healthy hub has the scores {scores}"
     sizes, seconds = network.request_bytes["hub"], network.cpu_seconds["hub"]

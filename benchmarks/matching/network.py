@@ -6,7 +6,7 @@ import time
 import weakref
 import zlib
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable, Mapping
 from pathlib import Path
 
 import msgspec
@@ -49,7 +49,7 @@ def create_bank_key(authority: Authority, name: str, private_key=None, role="ban
 
 
 class MatchingNetwork:
-    """Runs the rounds of `bank_ids` in lockstep. An item arrives in the round after it is sent."""
+    """Runs the rounds of `bank_ids` in lockstep. Each round delivers their items twice."""
 
     def __init__(self, bank_ids: Iterable[str], parameters: Parameters = PARAMETERS) -> None:
         self.authority, self.mailbox = Authority.create(), Mailbox()
@@ -62,17 +62,32 @@ class MatchingNetwork:
         self.cpu_seconds: dict[str, list[float]] = defaultdict(list)
         self._cursors, self._replies = defaultdict(MailboxCursor), defaultdict(list)
 
-    def run_bank(
-        self, bank_id: str, graph: Graph, step: int, entry: Contributor | None = None
-    ) -> dict[str, Evidence]:
-        """Return the evidence of `bank_id` in round `step`, which is empty unless it takes part."""
-        if bank_id not in self.sessions:
-            return {}
-        started_at = time.process_time()
-        evidence, self.sent_items[bank_id] = self.sessions[bank_id].run_round(
-            graph, START_TIME + SLOT_SECONDS * step, self._replies.pop(bank_id, []), entry
-        )
-        self.cpu_seconds[bank_id].append(time.process_time() - started_at)
+    def run_round(
+        self,
+        step: int,
+        graphs: Mapping[str, Graph],
+        entries: Mapping[str, Contributor | None],
+        change_items: Callable[[str, list[Item]], list[Item]] = lambda bank_id, items: items,
+    ) -> dict[str, dict[str, Evidence]]:
+        """Return the evidence in round `step` of each bank of `graphs` that takes part.
+
+        `change_items` returns what is posted in place of a bank's items.
+        """
+        sessions = {name: each for name, each in self.sessions.items() if name in graphs}
+        evidence, now = {}, START_TIME + SLOT_SECONDS * step
+        for name in sessions:
+            self.cpu_seconds[name].append(0.0)
+            self.request_bytes[name].append(0)
+        for is_final in (False, True):
+            for name, session in sessions.items():
+                started_at, graph, entry = time.process_time(), graphs[name], entries.get(name)
+                items = session.exchange_rows(graph, now, self._replies.pop(name, []), entry)
+                if is_final:
+                    evidence[name] = session.assess_rows(graph, entry)
+                self.cpu_seconds[name][-1] += time.process_time() - started_at
+                self.request_bytes[name][-1] += len(msgspec.msgpack.encode(items))
+                self.sent_items[name] = change_items(name, items)
+            self.deliver_items(step)
         return evidence
 
     def restart_bank(self, bank_id: str) -> None:
@@ -81,9 +96,8 @@ class MatchingNetwork:
         self._cursors[bank_id], self._replies[bank_id] = MailboxCursor(), []
 
     def deliver_items(self, step: int) -> None:
-        """End round `step`: each bank that ran posts its items, and then each fetches."""
+        """In round `step`, each bank that ran posts its items, and then each fetches."""
         for bank_id, items in self.sent_items.items():
-            self.request_bytes[bank_id].append(len(msgspec.msgpack.encode(items)))
             self._send_request(bank_id, items, step)
         for bank_id in self.sent_items:
             while self._send_request(bank_id, [], step):

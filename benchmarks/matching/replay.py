@@ -74,10 +74,10 @@ def _replay_alone(feeds, network: MatchingNetwork) -> list[BankRun]:
         run = BankRun(feed.bank_id, 0.0, feed.incidents, np.diff(stops, prepend=0).tolist())
         banks.append((run, SnapshotSeries(feed.account_ids, feed.transfers, stops)))
     for step in range(len(stops)):
-        for run, series in banks:
-            evidence = network.run_bank(run.bank_id, series.get_snapshot(step), step)
-            run.flags.append(_has_alarm(evidence))
-        network.deliver_items(step)
+        graphs = {run.bank_id: series.get_snapshot(step) for run, series in banks}
+        evidence = network.run_round(step, graphs, {})
+        for run, _ in banks:
+            run.flags.append(_has_alarm(evidence.get(run.bank_id, {})))
     return [run for run, _ in banks]
 
 

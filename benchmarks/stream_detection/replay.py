@@ -105,14 +105,13 @@ def replay_consortium(
     for step in range(len(runs[0].row_counts)):
         for bank, run, entry in zip(banks, runs, entries, strict=True):
             contribution, totals = bank.run_step(step, entry)
-            if network:
-                contribution.evidence.update(
-                    network.run_bank(run.bank_id, bank.snapshot, step, entry)
-                )
             run.contributions.append(contribution)
             run.totals.append(totals)
         if network:
-            network.deliver_items(step)
+            graphs = {bank.feed.bank_id: bank.snapshot for bank in banks}
+            evidence = network.run_round(step, graphs, dict(zip(graphs, entries, strict=True)))
+            for run in runs:
+                run.contributions[step].evidence.update(evidence.get(run.bank_id, {}))
         entries = coordinator.decide_round(step)
     return runs
 

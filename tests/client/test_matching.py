@@ -35,7 +35,9 @@ async def test_update_is_returned_although_the_mailbox_fails(
     async def run_step(name, function):
         return function()
 
-    session = SimpleNamespace(run_round=lambda *arguments: (EVIDENCE, [Item("b", b"rows")]))
+    session = SimpleNamespace(
+        exchange_rows=lambda *_: [Item("b", b"rows")], assess_rows=lambda *_: EVIDENCE
+    )
     monkeypatch.setattr(matching, "BankKey", lambda *directories: None)
     monkeypatch.setattr(matching, "MatchingSession", lambda key: session)
     config = SimpleNamespace(kit_directory=tmp_path, state_directory=tmp_path)

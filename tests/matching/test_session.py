@@ -184,8 +184,13 @@ def test_new_rows_are_found_only_after_appends_and_expiries(names, expected):
 
 def test_full_exports_send_no_history():
     consortium = Consortium()
+    graphs = {name: each.get_snapshot(3) for name, each in consortium.series.items()}
+    sent_items = []
     for step in range(6):
-        for bank_id, series in consortium.series.items():
-            consortium.network.run_bank(bank_id, series.get_snapshot(3), step)
-        assert not any(consortium.network.sent_items.values())
-        consortium.network.deliver_items(step)
+        consortium.network.run_round(step, graphs, {}, lambda _, new: sent_items.extend(new) or [])
+    assert not sent_items
+
+
+def test_large_loss_is_flagged_in_its_second_round():
+    consortium = Consortium({"banka": drop_rows(0.4, 30, 50)}, create_payments(6, 600, 35))
+    assert_only_incident(consortium.run_steps(35), 31, None, max_delay=0)

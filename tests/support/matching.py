@@ -1,7 +1,5 @@
 """A small consortium whose banks match instant payments in lockstep."""
 
-from types import SimpleNamespace
-
 import numpy as np
 import polars as pl
 
@@ -15,10 +13,12 @@ HISTORY_STEP_COUNT = 3 * 288
 STEP_COUNT = 110
 
 
-def create_payments(bank_count=6, rows_per_step=200, step_count=STEP_COUNT):
+def create_payments(
+    bank_count=6, rows_per_step=200, step_count=STEP_COUNT, history_step_count=HISTORY_STEP_COUNT
+):
     """Return random payments between different banks. Those of the history have step 0."""
     random = np.random.default_rng(0)
-    steps = np.arange(-HISTORY_STEP_COUNT, step_count + 1).repeat(rows_per_step)
+    steps = np.arange(-history_step_count, step_count + 1).repeat(rows_per_step)
     count = len(steps)
     payers = random.integers(bank_count, size=count)
     payees = (payers + random.integers(1, bank_count, size=count)) % bank_count
@@ -70,16 +70,17 @@ class Consortium:
     def run_steps(self, last_step=STEP_COUNT, change_items=lambda step, items: items):
         """Run the rounds up to `last_step`. `change_items` alters what each bank posts."""
         for step in range(self.step, last_step + 1):
-            for bank_id, state in self.states.items():
-                entry = SimpleNamespace(incidents=state.incidents, cursors=state.cursors)
-                snapshot = self.series[bank_id].get_snapshot(step)
-                if evidence := self.network.run_bank(bank_id, snapshot, step, entry):
-                    add_evidence(state, evidence, RoundContext(step))
-                    self.scored_steps[bank_id].append(step)
-            for bank_id, items in self.network.sent_items.items():
+
+            def record_items(bank_id, items, step=step):
                 self.traffic += [(step, bank_id, item) for item in items]
-                items[:] = change_items(step, items)
-            self.network.deliver_items(step)
+                return change_items(step, items)
+
+            graphs = {name: each.get_snapshot(step) for name, each in self.series.items()}
+            results = self.network.run_round(step, graphs, self.states, record_items)
+            for bank_id, evidence in results.items():
+                if evidence:
+                    add_evidence(self.states[bank_id], evidence, RoundContext(step))
+                    self.scored_steps[bank_id].append(step)
         self.step = last_step + 1
         return self
 

@@ -32,7 +32,7 @@ logger = logging.getLogger(__name__)
 
 
 class MatchingWorker:
-    """While a round trains, fetches the peers' items, matches them, and posts the bank's own.
+    """While a round trains, posts the bank's items. After that, matches those of the peers.
 
     The bank's connection is idle then. Matching is the step "matching" of `steps`.
     """
@@ -40,7 +40,10 @@ class MatchingWorker:
     def __init__(self, config: ClientConfig, steps: StepRunner) -> None:
         key = BankKey(config.kit_directory, config.state_directory / "peer-keys")
         self._session, self._steps = MatchingSession(key), steps
-        self._rounds: asyncio.Queue[tuple[Graph, float, Contributor | None]] = asyncio.Queue()
+        self._rounds: asyncio.Queue[tuple[Graph, float, Contributor | None, asyncio.Event]] = (
+            asyncio.Queue()
+        )
+        self._is_trained = asyncio.Event()
         self._replies: list[MailboxReply] = []
         self._cursor, self._has_failed = MailboxCursor(), False
         self._evidence: dict[str, dict[str, Evidence]] = {}
@@ -51,10 +54,13 @@ class MatchingWorker:
         if not self._rounds.empty():
             self._rounds.get_nowait()
             self._rounds.task_done()
-        self._rounds.put_nowait((graph, time, entry))
+        self._is_trained.set()  # An earlier round may have ended without an update.
+        self._is_trained = asyncio.Event()
+        self._rounds.put_nowait((graph, time, entry, self._is_trained))
 
     async def add_evidence(self, update: Update, timeout: float | None) -> Update:
         """Return `update` with the evidence about its graph, if that is ready in `timeout` s."""
+        self._is_trained.set()
         with suppress(TimeoutError):
             await asyncio.wait_for(self._rounds.join(), timeout)
         evidence = update.report.evidence | self._evidence.pop(update.graph_version, {})
@@ -71,15 +77,25 @@ class MatchingWorker:
                 self._rounds.task_done()
 
     async def _run_round(
-        self, participant: Participant, graph: Graph, time: float, entry: Contributor | None
+        self,
+        participant: Participant,
+        graph: Graph,
+        time: float,
+        entry: Contributor | None,
+        is_trained: asyncio.Event,
     ) -> None:
-        await self._exchange_items(participant, [])
-        replies, self._replies = self._replies, []
-        match_rows = partial(self._session.run_round, graph, time, replies, entry)
-        evidence, items = await self._steps.run_step("matching", match_rows) or ({}, [])
-        self._evidence = {graph.version: evidence}
-        if items:
-            await self._exchange_items(participant, items)
+        def match_rows(is_final: bool) -> list[Item]:
+            replies, self._replies = self._replies, []
+            items = self._session.exchange_rows(graph, time, replies, entry)
+            if is_final:
+                self._evidence = {graph.version: self._session.assess_rows(graph, entry)}
+            return items
+
+        for is_final in (False, True):
+            await self._exchange_items(participant, [])
+            if items := await self._steps.run_step("matching", partial(match_rows, is_final)):
+                await self._exchange_items(participant, items)
+            await is_trained.wait()
 
     async def _exchange_items(self, participant: Participant, items: list[Item]) -> None:
         """Post `items`, and keep all that the mailbox has. After a failure the rest is lost."""

@@ -11,7 +11,7 @@ from fedspectra.matching.baseline import COUNTS_SHAPE, compute_matched_share, co
 from fedspectra.matching.channel import Channel
 from fedspectra.matching.envelopes import REFERENCE, Envelope, Group, build_rows
 from fedspectra.matching.ledger import OWN, PEER, UNMATCHED, Records, match_history
-from fedspectra.matching.matcher import Fault, Matcher
+from fedspectra.matching.matcher import Matcher
 from fedspectra.matching.parameters import Parameters
 from fedspectra.matching.peers import Peer, PeerDirectory
 from fedspectra.matching.sampling import HISTORY_SLOTS, Request, RowSampler, list_key_kinds
@@ -40,7 +40,7 @@ class Exchange:
         parameters: Parameters,
     ) -> None:
         self._directory, self._export_slot = directory, slot
-        self._matcher = Matcher(slot, open_rates, parameters)
+        self.matcher = Matcher(slot, open_rates, parameters)
         self._sampler = RowSampler(parameters.bulk_factor)
         self._streaming_peers: set[int] = set()
         self.has_new_members = True
@@ -48,18 +48,18 @@ class Exchange:
         for peer in directory.keyed_peers:
             peer.channel = None
 
-    def run_round(
+    def exchange_rows(
         self,
         graph: Graph,
         start: int,
         slot: int,
         envelopes: Sequence[tuple[Peer, Envelope]],
         excluded_slots: list[range],
-    ) -> tuple[dict[int, Fault | None], list[Item]]:
-        """Return the faults of `Matcher.assess_rows` in `slot`, and the items to send.
+    ) -> list[Item]:
+        """Pass the new rows of `slot` to `matcher`, and return the items to send.
 
         Args:
-            start: The first row of `graph` that the previous round lacked.
+            start: The first row of `graph` that the previous call lacked.
             envelopes: Those that have arrived since, with their senders.
             excluded_slots: The periods from which no baseline may be learned.
         """
@@ -92,18 +92,17 @@ class Exchange:
             learned[peer.index] = _learn_pair(peer, slot, own_groups, envelope, excluded_slots)
         if learned:
             counts = {index: each for index, (each, _) in learned.items()}
-            self._matcher.replace_peers(counts, np.concatenate([r for _, r in learned.values()]))
+            self.matcher.replace_peers(counts, np.concatenate([r for _, r in learned.values()]))
         # The history of a starting peer has this round's rows already.
         skipped = {peer.index for peer in starting}
         self._add_rows(slot, {i: each for i, each in exports.items() if i not in skipped}, accepted)
-        faults, status = self._matcher.assess_rows()
 
-        items = directory.exchange_keys(counterparties)
+        items, status = directory.exchange_keys(counterparties), self.matcher.get_status()
         for peer, channel in channels.items():
             groups = (exports if channel.sent_count else histories).get(peer.index, [])
             groups = [each for each in groups if each.key_kind in channel.peer_key_kinds]
             items += map(peer.encrypt_envelope, channel.create_envelopes(status, groups))
-        return faults, items
+        return items
 
     def _replace_channels(self, graph: Graph, slot: int) -> list[int]:
         """Give a new channel to each peer that needs one.
@@ -145,7 +144,7 @@ class Exchange:
             for group in groups
             if group.key_kind in peer.channel.key_kinds
         )
-        self._matcher.add_rows(slot, rows, statuses)
+        self.matcher.add_rows(slot, rows, statuses)
 
 
 def _accept_envelopes(envelopes: Sequence[tuple[Peer, Envelope]]) -> dict[Peer, list[Envelope]]:

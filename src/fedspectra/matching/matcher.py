@@ -50,6 +50,7 @@ class Matcher:
         self._baseline = compute_baseline(self._counts, parameters)
         self._peer_slots, self._peer_watermarks = np.zeros(1, np.int64), np.zeros(1, np.int64)
         self._peer_shares = np.zeros((1, *SHARES_SHAPE), np.uint8)
+        self._shares = self._peer_shares[0].tobytes()
         self._slot_limits = np.full((2, WINDOW_SLOTS), parameters.slot_limit)
         """By [holder, age]. An export after a long gap has a higher limit, as it has many jobs."""
 
@@ -85,8 +86,12 @@ class Matcher:
         own_count = int(np.count_nonzero(rows["holder"] == OWN))
         self._progress.record_rows(slot, self._ledger.rows, rows, matches, own_count)
 
-    def assess_rows(self) -> tuple[dict[int, Fault | None], Status]:
-        """Return the fault that each holder's rows show, and the status for the peers.
+    def get_status(self) -> Status:
+        """Return the status for the peers, with the shares of the latest `assess_rows`."""
+        return Status(self._slot, self._progress.get_watermark(), self._shares)
+
+    def assess_rows(self) -> dict[int, Fault | None]:
+        """Return the fault that each holder's rows show.
 
         Unmatched `OWN` rows are extra rows, and unmatched `PEER` rows are missing ones. A holder
         without any evidence is absent.
@@ -117,8 +122,8 @@ class Matcher:
                 direction, _, _ = self._find_alarm(others, holder, parameters.single_peer_factor)
             fault = Fault(float(FAULT_RATES[rate_index]), age)
             faults[holder] = None if direction == NO_ALARM else fault
-        shares = encode_shares(sums, expectations).tobytes()
-        return faults, Status(self._slot, expectations.watermark, shares)
+        self._shares = encode_shares(sums, expectations).tobytes()
+        return faults
 
     def _find_alarm(
         self, ratios: NDArray[np.float64], holder: int, weight: float

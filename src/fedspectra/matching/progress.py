@@ -41,6 +41,8 @@ class ExportProgress:
         """The latest slot of the peers' rows that the export has reached."""
         self.export_slot = slot
         """The slot in which the bank's latest rows arrived."""
+        self._matched_slots = np.zeros(0, np.int32)
+        """The slots of the matches since that arrival."""
         self._row_count = 0
         self._gaps: deque[int] = deque(maxlen=15)
         self._holds: deque[_Hold] = deque()
@@ -65,9 +67,11 @@ class ExportProgress:
         _count_late_rows(
             rows, added, matches, self.latest_slot, self._late_counts, self._peer_counts
         )
-        if own_count:
+        if slot == self.export_slot and len(matches):
             own, peer = matches["own_slot"], matches["peer_slot"]
-            if len(slots := np.sort(np.minimum(own, peer)[peer <= own + _MAX_LEAD_SLOTS])):
+            slots = np.minimum(own, peer)[peer <= own + _MAX_LEAD_SLOTS]
+            self._matched_slots = slots = np.sort(np.append(self._matched_slots, slots))
+            if len(slots):
                 index = int(self._parameters.watermark_quantile * (len(slots) - 1))
                 self.latest_slot = max(self.latest_slot, int(slots[index]))
 
@@ -88,6 +92,7 @@ class ExportProgress:
     def _record_export(self, slot: int, row_count: int) -> None:
         parameters, gap = self._parameters, slot - self.export_slot
         self.export_slot, self._row_count = slot, self._row_count + row_count
+        self._matched_slots = self._matched_slots[:0]
         while self._holds and (
             slot >= self._holds[0].release_slot
             and self._row_count >= self._holds[0].release_row_count

@@ -41,10 +41,12 @@ class MatchingSession:
         self._data_time = 0
         """The timestamp of the latest rows."""
 
-    def run_round(
+    def exchange_rows(
         self, graph: Graph, time: float, replies: Sequence[MailboxReply], entry: Contributor | None
-    ) -> tuple[dict[str, Evidence], list[Item]]:
-        """Return the evidence about `graph` by source, and the items to post to the mailbox.
+    ) -> list[Item]:
+        """Match the new rows of `graph` and of `replies`, and return the items for the mailbox.
+
+        A round calls this twice, so that it also matches the peers' rows of the same round.
 
         Args:
             time: The Unix time, which counts as the arrival of the rows since the previous call.
@@ -64,7 +66,7 @@ class MatchingSession:
         # An error below leaves no exchange, so that the next round starts from the history.
         exchange, self._exchange = self._exchange, None
         if start is None or not key_kinds:
-            return {}, []
+            return []
         if conditions != self._conditions or slot < self._slot - _MAX_CLOCK_REGRESSION_SLOTS:
             exchange = None
         if start < graph.snapshot_row_count:
@@ -72,19 +74,23 @@ class MatchingSession:
         if exchange is None:
             # Full exports would send a history each, so only an append starts an exchange.
             if self._parts == earlier_parts:
-                return {}, []
+                return []
             self._slot, self._conditions = slot, conditions
             self._data_time = int(find_latest_time(graph, 0, 0.9995) or 0)
             rates = _get_open_rates(incidents)
             exchange = Exchange(self._directory, slot, rates, self._parameters)
         self._slot = max(self._slot, slot)
         excluded_slots = [self._get_excluded_slots(each) for each in incidents]
-        faults, items = exchange.run_round(graph, start, self._slot, envelopes, excluded_slots)
+        items = exchange.exchange_rows(graph, start, self._slot, envelopes, excluded_slots)
         self._exchange = exchange
-        if not faults:
-            return {}, items
+        return items
+
+    def assess_rows(self, graph: Graph, entry: Contributor | None) -> dict[str, Evidence]:
+        """Return the evidence by source. The arguments are those of the last `exchange_rows`."""
+        if not self._exchange or not (faults := self._exchange.matcher.assess_rows()):
+            return {}
         cursor = entry.cursors.get(MATCHING_SOURCE) if entry else None
-        return {MATCHING_SOURCE: self._create_evidence(graph, faults, cursor)}, items
+        return {MATCHING_SOURCE: self._create_evidence(graph, faults, cursor)}
 
     def _get_excluded_slots(self, incident: Incident) -> range:
         """Return the slots of `incident`, or those before it if it is the accepted new baseline."""
