@@ -43,8 +43,9 @@ async def test_new_policy_ends_a_stall_and_is_audited_once(tmp_path):
     [
         ("[rounds]\nquorum_percent = 59", '["x"]', "quorum_percent is 59; use 60 to 100"),
         ("[training]\nlocal_steps = 0", '["x"]', "local_steps"),
-        ("hidden_size = 8", '["x"]', "model.hidden_size from 64 to 8"),
-        ("", '["y"]', "model.feature_names"),
+        ("hidden_size = 8", '["x"]', "does not match the architecture 'default'"),
+        ("", '["y", "y"]', "feature_names has 'y' more than once"),
+        ("[proposal]\nversion = 1\nmodel.feature_names = []", '["x"]', "[proposal] is no setting"),
     ],
 )
 async def test_refused_policy_changes_nothing(tmp_path, text, features, message):

@@ -3,7 +3,7 @@
 import math
 import tomllib
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import msgspec
 import typer
@@ -14,9 +14,13 @@ from fedspectra.cli.operator import (
     OperatorKitArgument,
     TimeoutOption,
     call_operator,
+    describe_model_change,
 )
 from fedspectra.protocol.errors import ConfigurationError, InputError
 from fedspectra.protocol.policy import RETIRED_SETTINGS, Policy, validate_policy
+
+if TYPE_CHECKING:
+    from fedspectra.operator import OperatorClient
 
 
 def init_consortium(
@@ -66,10 +70,16 @@ def set_policy(
     policy_path: Annotated[Path, typer.Argument(help="The whole policy, as for `init`.")],
     timeout: TimeoutOption = DEFAULT_TIMEOUT,
 ) -> None:
-    """Change the round, weighting and training settings of a running consortium."""
+    """Change the settings of a running consortium, and its model once the banks are ready."""
     policy = read_policy(policy_path)
-    version = call_operator(kit_directory, timeout, lambda operator: operator.set_policy(policy))
-    print(f"Version {version} has this policy. `fedspectra audit` lists the changed settings.")
+
+    async def apply_policy(operator: "OperatorClient") -> str:
+        version = await operator.set_policy(policy)
+        if (await operator.get_policy(version)).proposal:
+            return await describe_model_change(operator, timeout)
+        return f"Version {version} has this policy. `fedspectra audit` lists the changed settings."
+
+    print(call_operator(kit_directory, timeout, apply_policy))
 
 
 def read_policy(path: Path) -> Policy:
@@ -80,6 +90,8 @@ def read_policy(path: Path) -> Policy:
         for name in RETIRED_SETTINGS:
             if name in settings.get("weighting", {}):
                 raise ValueError(f"{name} no longer exists; remove it, or set false_incident_rate")
+        if policy.proposal:
+            raise ValueError("[proposal] is no setting; change [model]")
         validate_policy(policy)
         return policy
     except (ValueError, ConfigurationError, InputError) as error:

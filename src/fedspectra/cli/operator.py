@@ -187,8 +187,23 @@ def roll_back_model(
     timeout: TimeoutOption = DEFAULT_TIMEOUT,
 ) -> None:
     """Publish an earlier model as a new version."""
-    new_version = call_operator(kit_directory, timeout, lambda client: client.roll_back(version))
-    print(f"Published the model of version {version} as version {new_version}.")
+
+    async def roll_back(operator: "OperatorClient") -> str:
+        new_version = await operator.roll_back(version)
+        policy = await operator.get_policy(new_version)
+        if policy.proposal and policy.proposal.rollback_version == version:
+            return await describe_model_change(operator, timeout)
+        return f"Published the model of version {version} as version {new_version}."
+
+    print(call_operator(kit_directory, timeout, roll_back))
+
+
+async def describe_model_change(operator: "OperatorClient", timeout: float) -> str:
+    """Return the state of the proposal once it is applied, or else after `timeout` seconds."""
+    status = await operator.wait_for_model_change(timeout)
+    if reason := status.describe_proposal():
+        return f"Pending: {reason}. The change then applies by itself; see `fedspectra status`."
+    return f"The model has changed. The latest version is {status.head.version}."
 
 
 def back_up_cluster(

@@ -62,6 +62,21 @@ def format_status(status: "ClusterStatus") -> str:
         ("Missing", _format_banks(open_round.missing_clients)),
         ("Flagged", _format_banks(flagged)),
     ]
+    if proposal := status.proposal:
+        rows.append(("Model", status.describe_proposal() or ""))
+        if proposal.rollback_version is None:
+            unready = (
+                each
+                for each in status.list_active_clients()
+                if each.ready_proposal != proposal.version
+            )
+            rows.append(
+                ("Banks", f"not ready: {_format_banks([each.client_id for each in unready])}")
+            )
+    if holding_ids := [
+        each.client_id for each in status.list_active_clients() if each.holds_version
+    ]:
+        rows.append(("Banks", f"hold the latest version back: {_format_banks(holding_ids)}"))
     if suspended_ids:
         rows.append(("Banks", f"suspended: {_format_banks(suspended_ids)}"))
     for limit in sorted({bank.monitoring_limit for bank in banks if bank.monitoring_limit}):

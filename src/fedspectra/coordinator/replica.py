@@ -237,6 +237,8 @@ class Replica:
                 release=certificate.release or (entry.release if entry else None),
                 certificate_expires_at=certificate.expires_at,
                 monitoring_limit=entry.monitoring_limit if entry else None,
+                ready_proposal=entry.ready_proposal if entry else None,
+                holds_version=bool(entry and entry.holds_version),
                 reported_account_count=entry.reported_account_count if entry else None,
             )
             for client_id, enrollment in sorted(state.enrollments.items())
@@ -264,6 +266,7 @@ class Replica:
             clients=clients,
             replica_change=self.config.configuration.current.change,
             duplicate_clients=tuple(sorted(self.find_duplicate_clients())),
+            proposal=self.chain.latest.policy.proposal or None,
         )
 
     def describe_progress(self) -> ReplicaProgress:

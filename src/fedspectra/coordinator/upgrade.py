@@ -46,6 +46,11 @@ def check_sender_release(request: Request) -> None:
         raise RejectedError("forbidden", describe_retired_release(request.identity.name))
 
 
+def is_earlier_release(release: str | None) -> bool:
+    """Return whether `release` is known to be 0.3 or earlier."""
+    return bool(release and _EARLIER_RELEASE_PATTERN.fullmatch(release))
+
+
 def describe_retired_release(name: str) -> str:
     """Return the error message about the party `name`, which runs release 0.1 or 0.2."""
     return (

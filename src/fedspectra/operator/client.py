@@ -3,6 +3,7 @@
 import asyncio
 import base64
 import secrets
+import time
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Self, TypeVar
@@ -36,6 +37,7 @@ from fedspectra.transport import Transport
 Reply = TypeVar("Reply")
 
 _POLL_INTERVAL = 0.1
+_STATUS_INTERVAL = 0.5
 
 
 class OperatorClient:
@@ -88,6 +90,11 @@ class OperatorClient:
     async def get_manifest(self, version: int) -> bytes:
         """Return the manifest of `version`."""
         return await self._request_bytes(f"/v1/versions/{version}/manifest")
+
+    async def get_policy(self, version: int | None = None) -> Policy:
+        """Return the banks' settings in `version` or the latest one. The others are defaults."""
+        path = f"/v1/versions/{'latest' if version is None else version}/policy"
+        return await self._request_json("GET", path, Policy)
 
     async def get_model(self, version: int) -> bytes:
         """Return the model of `version` as a safetensors file."""
@@ -195,14 +202,34 @@ class OperatorClient:
         )
 
     async def roll_back(self, source_version: int) -> int:
-        """Publish the model of `source_version` as a new version, and return its number."""
+        """Publish the model of `source_version` as a new version, and return its number.
+
+        With another `[model]` than the latest, that version only proposes it.
+        """
         request = RollbackRequest(operation_id=secrets.token_hex(16), source_version=source_version)
         return await self._request_json("POST", "/v1/rollbacks", int, request)
 
     async def set_policy(self, policy: Policy) -> int:
-        """Publish a version with `policy`, unless the latest has it; return that version."""
+        """Publish a version with `policy`, unless the latest has it; return that version.
+
+        It only proposes another `policy.model`, which applies once enough banks are ready.
+        """
         change = PolicyChange(operation_id=secrets.token_hex(16), policy=policy)
+        current = await self.get_policy()
+        if current.model != policy.model:
+            from fedspectra.learning.initialization import plan_initialization  # Loads PyTorch.
+
+            initialization = plan_initialization(current.model, policy.model)
+            change = msgspec.structs.replace(change, initialization=initialization)
         return await self._request_json("PUT", "/v1/policy", int, change)
+
+    async def wait_for_model_change(self, timeout: float) -> ClusterStatus:
+        """Return the status once it has no proposal, or else after `timeout` seconds."""
+        await self.get_signed_header()  # The replica then has every committed version.
+        deadline = time.monotonic() + timeout
+        while (status := await self.get_status()).proposal and time.monotonic() < deadline:
+            await asyncio.sleep(_STATUS_INTERVAL)
+        return status
 
     async def get_configuration(self) -> Configuration:
         """Return the latest configuration, with the replicas' peer addresses."""

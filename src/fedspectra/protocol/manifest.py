@@ -9,6 +9,7 @@ from fedspectra.protocol.base import ClientId, Digest, Message
 from fedspectra.protocol.evidence import Cursor, Evidence, FeedStatus
 from fedspectra.protocol.incident import Incident
 from fedspectra.protocol.model import ValidationMetrics
+from fedspectra.protocol.model_change import Initialization
 from fedspectra.protocol.policy import Policy
 from fedspectra.protocol.signature import Diagnosis, Signature
 
@@ -16,9 +17,10 @@ MANIFEST_FORMAT_VERSION = 2
 WEIGHTING_RULES = 4
 """Raise this whenever the same scores would give other decisions, weights or detector state."""
 
-VersionOrigin = Literal["initial", "training", "rollback", "restore"]
+VersionOrigin = Literal["initial", "training", "rollback", "restore", "model_change"]
 """Only a `training` version has contributors. Only a `restore` version skips numbers. A change of
-the policy is a `rollback` to the parent's model."""
+the policy is a `rollback` to the parent's model. A `model_change` applies the parent's proposal.
+"""
 
 
 class Contribution(Message, frozen=True, kw_only=True, omit_defaults=True):
@@ -39,6 +41,8 @@ class Contribution(Message, frozen=True, kw_only=True, omit_defaults=True):
     evidence: dict[str, Evidence] = {}
     feed: FeedStatus | None = None
     release: str | None = None
+    ready_proposal: int | None = None
+    holds_version: bool = False
     needs_history: bool = False
     """Asks the bank to add its half hours and days to its next control totals."""
     needs_days: bool = False
@@ -91,6 +95,8 @@ class Manifest(Message, frozen=True, kw_only=True):
     """Banks revoked since the parent version; the detector state sets them aside."""
     suspended_clients: tuple[ClientId, ...] | msgspec.UnsetType = msgspec.UNSET
     """Banks that an operator has left out of `enrolled_account_count`, if there are any."""
+    initialization: Initialization | msgspec.UnsetType = msgspec.UNSET
+    """Of the model that this version is the first to propose."""
     contributors: tuple[Contributor, ...]
 
 

@@ -4,6 +4,7 @@ from collections import Counter
 from typing import Annotated
 
 from msgspec import Meta
+from msgspec.structs import replace
 
 from fedspectra.protocol.base import Message
 
@@ -26,6 +27,20 @@ class ModelSpec(Message, frozen=True, kw_only=True):
         repeated = [name for name, count in Counter(self.feature_names).items() if count > 1]
         if repeated:
             raise ValueError(f"feature_names has {repeated[0]!r} more than once")
+
+    def has_same_network(self, other: "ModelSpec") -> bool:
+        """Return whether `other` differs at most in its features."""
+        return replace(other, feature_names=self.feature_names) == self
+
+
+class ModelProposal(Message, frozen=True, kw_only=True):
+    """A change of the model that waits for the banks, or for the end of a round."""
+
+    model: ModelSpec
+    version: int
+    """The first version that has this proposal. Its manifest has the `initialization`."""
+    rollback_version: int | None = None
+    """The version of `model` to which a rollback returns. That waits for no bank."""
 
 
 class TrainingSpec(Message, frozen=True, kw_only=True):

@@ -9,6 +9,7 @@ from fedspectra.protocol.base import ClientId, Digest, Message, compute_digest
 from fedspectra.protocol.configuration import SignedConfiguration
 from fedspectra.protocol.errors import InputError
 from fedspectra.protocol.kit import Enrollment
+from fedspectra.protocol.model_change import Initialization
 from fedspectra.protocol.policy import Policy
 
 BACKUP_FILE = "backup.json"
@@ -67,10 +68,14 @@ class RollbackRequest(Message, frozen=True, kw_only=True):
 
 
 class PolicyChange(Message, frozen=True, kw_only=True):
-    """Publishes the latest model with `policy` as a new version."""
+    """Publishes the latest model with `policy` as a new version.
+
+    Another `policy.model` needs an `initialization`, and becomes that version's proposal.
+    """
 
     operation_id: OperationId
     policy: Policy
+    initialization: Initialization | msgspec.UnsetType = msgspec.UNSET
 
 
 class ConfigurationChange(Message, frozen=True, kw_only=True):

@@ -4,10 +4,11 @@ from typing import Annotated, Literal
 
 import msgspec
 from msgspec import UNSET, Meta, UnsetType
+from msgspec.structs import replace
 
 from fedspectra.protocol.base import Message
 from fedspectra.protocol.errors import InputError
-from fedspectra.protocol.model import ModelSpec, TrainingSpec
+from fedspectra.protocol.model import ModelProposal, ModelSpec, TrainingSpec
 
 Aggregation = Literal["fidelity", "fedavg", "fedsdr"]
 RETIRED_SETTINGS = ("flag_threshold", "release_threshold", "rebaseline_snapshots")
@@ -81,6 +82,8 @@ class Policy(Message, frozen=True, kw_only=True):
     training: TrainingSpec = TrainingSpec()
     rounds: RoundPolicy = RoundPolicy()
     weighting: WeightingPolicy = WeightingPolicy()
+    proposal: ModelProposal | UnsetType = UNSET
+    """The model that is to replace `model`. Only the coordinators set this."""
 
 
 def is_quorum_share(reported_count: int, enrolled_count: int, quorum_percent: int) -> bool:
@@ -103,7 +106,7 @@ def list_policy_changes(current: Policy, new: Policy) -> list[str]:
     current_sections = msgspec.to_builtins(current)
     return [
         f"{section}.{name} from {current_value} to {value}"
-        for section, settings in msgspec.to_builtins(new).items()
+        for section, settings in msgspec.to_builtins(replace(new, proposal=UNSET)).items()
         for name, value in settings.items()
         if (current_value := current_sections[section].get(name)) != value
     ]

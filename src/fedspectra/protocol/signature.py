@@ -138,6 +138,10 @@ class ScoreReport(Message, frozen=True, kw_only=True, omit_defaults=True):
     feed: FeedStatus | None = None
     release: Annotated[str, Meta(pattern=r"\A[0-9A-Za-z.+!-]{1,32}\Z")] | None = None
     """The client's release. None for release 0.1, which does not name itself."""
+    ready_proposal: Annotated[int, Meta(ge=0, lt=1 << 62)] | None = None
+    """The `version` of the policy's proposal, if the bank can train that model."""
+    holds_version: bool = False
+    """Whether the bank's gate keeps the latest version from scoring its accounts."""
 
 
 class Diagnosis(Message, frozen=True, kw_only=True):

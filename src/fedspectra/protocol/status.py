@@ -4,6 +4,7 @@ from typing import Literal
 
 from fedspectra.protocol.base import ClientId, Message
 from fedspectra.protocol.configuration import ReplicaChange
+from fedspectra.protocol.model import ModelProposal
 from fedspectra.protocol.signature import Diagnosis
 from fedspectra.protocol.wire import VersionHeader
 
@@ -60,6 +61,8 @@ class ClientStatus(Message, frozen=True, kw_only=True, omit_defaults=True):
     monitoring_limit: str | None = None
     """Why only some of the statistics judge the bank."""
     reported_account_count: int | None = None
+    ready_proposal: int | None = None
+    holds_version: bool = False
     certificate_expires_at: float | None = None
     """Unix time, for the certificate of the bank's latest download, or else of its enrollment."""
 
@@ -93,6 +96,32 @@ class ClusterStatus(Message, frozen=True, kw_only=True, omit_defaults=True):
     duplicate_clients: tuple[ClientId, ...] = ()
     """Banks whose kit more than one client has recently used."""
     replica_change: ReplicaChange | None = None
+    proposal: ModelProposal | None = None
+
+    def describe_proposal(self) -> str | None:
+        """Return what the change of the model waits for, if one is pending."""
+        if (proposal := self.proposal) is None:
+            return None
+        if proposal.rollback_version is not None:
+            return (
+                f"the rollback to version {proposal.rollback_version} waits until round "
+                f"{self.round.number} has counted its accepted updates"
+            )
+        ready_count = sum(each.account_count for each in self.list_active_clients(proposal.version))
+        return (
+            f"the model that version {proposal.version} has proposed waits for a round in which "
+            f"the ready banks are a quorum; they hold {ready_count:,} of "
+            f"{self.round.enrolled_account_count:,} accounts"
+        )
+
+    def list_active_clients(self, ready_proposal: int | None = None) -> list[ClientStatus]:
+        """Return the banks in the rounds, or only those that are ready for `ready_proposal`."""
+        return [
+            each
+            for each in self.clients
+            if not (each.revoked or each.suspended)
+            and ready_proposal in (None, each.ready_proposal)
+        ]
 
     @property
     def has_lost_version(self) -> bool:

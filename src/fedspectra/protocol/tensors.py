@@ -8,6 +8,7 @@ import numpy as np
 import safetensors.numpy
 from numpy.typing import NDArray
 
+from fedspectra.protocol.base import Digest, compute_digest
 from fedspectra.protocol.errors import ProtocolError
 from fedspectra.protocol.limits import MAX_MODEL_BYTES
 
@@ -101,6 +102,11 @@ class TensorLayout:
     def byte_count(self) -> int:
         """Length of a file with this layout."""
         return len(self.header) + np.dtype(self.value_type).itemsize * self.value_count
+
+    @cached_property
+    def digest(self) -> Digest:
+        """Identifies `header`."""
+        return compute_digest(self.header)
 
     @cached_property
     def network_ranges(self) -> list[slice]:

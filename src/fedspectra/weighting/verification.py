@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from typing import Any
 
 import msgspec
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from fedspectra.detection.digest import PARAMETERS_DIGEST
@@ -137,7 +138,14 @@ class ChainVerifier:
 
     def _check_inheritance(self, manifest: Manifest, parent: Manifest) -> Iterator[str]:
         """Only training creates a model, and only the operator's amendment changes the policy."""
-        is_amendment = manifest.origin == "rollback"
+        policy, is_amendment = manifest.policy, manifest.origin == "rollback"
+        if manifest.origin == "model_change":
+            yield from _check_model_change(manifest, parent)
+            return
+        if is_amendment and policy.model != parent.policy.model:  # A rollback to another model.
+            parent = replace(
+                parent, policy=replace(parent.policy, model=policy.model, proposal=UNSET)
+            )
         if manifest.policy != parent.policy and not is_amendment:
             yield f"origin {manifest.origin} allows no other policy than the parent's"
         if manifest.origin == "training" or manifest.model_digest == parent.model_digest:
@@ -161,6 +169,22 @@ class ChainVerifier:
                 yield f"update {each.update_id}, or a later one, already counted in a past round"
             if each.base_version > parent.version:
                 yield f"update {each.update_id} has a base_version after the parent version"
+
+
+def _check_model_change(manifest: Manifest, parent: Manifest) -> Iterator[str]:
+    proposal = parent.policy.proposal
+    if not proposal or manifest.policy != replace(
+        parent.policy, model=proposal.model, proposal=UNSET
+    ):
+        yield "origin model_change allows no other policy than the one that its parent proposes"
+    elif parent.origin == "training":  # A skip to a version floor may come between the two.
+        ready = (each for each in parent.contributors if each.ready_proposal == proposal.version)
+        ready_count, enrolled = (
+            sum(each.account_count for each in ready),
+            parent.enrolled_account_count,
+        )
+        if not is_quorum_share(ready_count, enrolled, parent.policy.rounds.quorum_percent):
+            yield f"the banks that are ready for it hold {ready_count} of {enrolled} accounts"
 
 
 def _check_quorum(manifest: Manifest) -> Iterator[str]:

@@ -2,6 +2,7 @@
 
 import dataclasses
 import logging
+import textwrap
 import time
 from functools import partial
 
@@ -9,7 +10,7 @@ import msgspec
 from cryptography import x509
 
 from fedspectra.coordinator import audit
-from fedspectra.coordinator.amendments import check_policy_change, publish_amendment
+from fedspectra.coordinator.amendments import publish_amendment
 from fedspectra.coordinator.api.context import ApiContext, RouteTable
 from fedspectra.coordinator.enrollment import (
     check_change_order,
@@ -26,6 +27,7 @@ from fedspectra.pki.identity import get_identity
 from fedspectra.protocol.base import compute_digest
 from fedspectra.protocol.errors import InputError
 from fedspectra.protocol.kit import Enrollment, validate_name
+from fedspectra.protocol.limits import MAX_MODEL_BYTES
 from fedspectra.protocol.operator import (
     BACKUP_PATH,
     AuditAction,
@@ -36,12 +38,15 @@ from fedspectra.protocol.operator import (
     RenewalReport,
     RollbackRequest,
 )
-from fedspectra.protocol.policy import list_policy_changes
+from fedspectra.protocol.policy import list_policy_changes, validate_policy
 from fedspectra.protocol.wire import decode_message
 
 logger = logging.getLogger(__name__)
 
 ROUTES = RouteTable()
+
+_MAX_DETAIL_LENGTH = 1 << 14
+"""A model can have 20,000 features."""
 
 
 @ROUTES.add_route("GET", "/v1/enrollments", "operator")
@@ -85,10 +90,11 @@ async def post_rollback(context: ApiContext, request: Request) -> Response:
     replica = context.replica
     rollback = decode_message(await request.read_body(), RollbackRequest)
     await replica.synchronize()
-    model = await replica.chain.read_model(rollback.source_version)
     detail = f"the model of version {rollback.source_version}"
     create_record = partial(create_audit_record, request, "rollback", detail=detail)
-    version = await publish_amendment(replica, rollback.operation_id, create_record, model=model)
+    version = await publish_amendment(
+        replica, rollback.operation_id, create_record, source_version=rollback.source_version
+    )
     _log_record(create_record(f"version {version}"))
     return create_json_response(version)
 
@@ -96,13 +102,18 @@ async def post_rollback(context: ApiContext, request: Request) -> Response:
 @ROUTES.add_route("PUT", "/v1/policy", "operator")
 async def put_policy(context: ApiContext, request: Request) -> Response:
     replica = context.replica
-    change = decode_message(await request.read_body(), PolicyChange)
+    change = decode_message(await request.read_body(2 * MAX_MODEL_BYTES), PolicyChange)
     await replica.synchronize()
-    check_policy_change(replica.chain.latest.policy, change.policy)
-    detail = ", ".join(list_policy_changes(replica.chain.latest.policy, change.policy))
+    validate_policy(change.policy)
+    changes = ", ".join(list_policy_changes(replica.chain.latest.policy, change.policy))
+    detail = textwrap.shorten(changes, _MAX_DETAIL_LENGTH) or "withdrew the proposed model"
     create_record = partial(create_audit_record, request, "set-policy", detail=detail)
     version = await publish_amendment(
-        replica, change.operation_id, create_record, policy=change.policy
+        replica,
+        change.operation_id,
+        create_record,
+        policy=change.policy,
+        initialization=change.initialization,
     )
     _log_record(create_record(f"version {version}"))
     return create_json_response(version)

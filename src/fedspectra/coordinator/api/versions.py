@@ -14,6 +14,7 @@ from fedspectra.coordinator.replica import Replica
 from fedspectra.coordinator.restore.fence import SeenHeader
 from fedspectra.coordinator.storage.disk import DIGEST_PATTERN
 from fedspectra.coordinator.storage.replication import BlobNotFoundError
+from fedspectra.coordinator.upgrade import is_earlier_release
 from fedspectra.pki.signing import HeaderVerifier
 from fedspectra.protocol.errors import ProtocolError, StorageError, UnavailableError
 from fedspectra.protocol.limits import LONG_POLL_TIMEOUT
@@ -24,6 +25,7 @@ from fedspectra.protocol.wire import (
     DUPLICATE_HEADER,
     KNOWN_VERSION_HEADER,
     MODEL_LENGTH_HEADER,
+    RELEASE,
     SIGNATURE_HEADER,
     RejectedError,
     SignedHeader,
@@ -69,6 +71,9 @@ async def get_bundle(context: ApiContext, request: Request) -> Response:
     if (version := await _resolve_version(replica, request)) is None:
         return Response(status=204)
     chain, load = replica.chain, replica.load
+    if is_earlier_release(request.release) and await chain.has_changed_model():
+        # That client would delete its stored examples. It retries, and keeps its scores meanwhile.
+        raise UnavailableError(f"the consortium's model has changed. Install release {RELEASE}")
     is_numbered = request.path_parameters["version"].isdecimal()
     if request.identity.role == "bank" and (not is_numbered or version == chain.versions[-1]):
         await chain.wait_for_entry(client_id)  # The download has no slot during this wait.

@@ -175,6 +175,10 @@ class Acceptor:
             return decision
         if error := admission.check_enrollment(state, update.key.client_id, update.key_digest):
             return error
+        if update.layout_digest != self._chain.latest.layout.digest:
+            return RejectedError(
+                "invalid", f"the update lacks the tensors of base version {update.key.base_version}"
+            )
         if not state.head.seal and is_deferred(
             state,
             policy,
@@ -221,9 +225,11 @@ class Acceptor:
         return self._metadata.view
 
     async def _get_open_view(self) -> StateView:
-        while (basis := await self._get_consistent_view()).state.head.seal:
+        while True:
+            basis = await self._get_consistent_view()
+            if not (basis.state.head.seal or basis.state.awaits_switch):
+                return basis
             await self._metadata.changed.wait()
-        return basis
 
     async def _record_batches(self) -> None:
         while True:

@@ -14,6 +14,7 @@ import msgspec
 
 from fedspectra.coordinator.health import HealthMonitor
 from fedspectra.coordinator.pipeline.aggregator import Aggregator
+from fedspectra.coordinator.pipeline.amender import Amender, is_switch_due
 from fedspectra.coordinator.pipeline.clock import RoundClock
 from fedspectra.coordinator.pipeline.publication import (
     Publication,
@@ -73,6 +74,7 @@ class RoundDriver:
         health: HealthMonitor,
     ) -> None:
         self.clock = RoundClock(chain, health.get_max_commit_age)
+        self.amender = Amender(metadata, store, chain, self.clock)
         self.lost_segment: str | None = None
         """The segment that no replica had, if that is why the latest aggregation failed."""
         self._active_round: int | None = None
@@ -131,6 +133,12 @@ class RoundDriver:
         if self._chain.versions[-1] != state.version:
             await self._chain.advanced.wait()
             return
+        if state.awaits_switch:
+            if rank := self._health.rank_replicas().index(self._name):
+                await self._metadata.changed.wait(rank * _TAKEOVER_DELAY)
+            if (view := self._metadata.view).head_revision == basis.head_revision:
+                await self.amender.switch_model(view)
+            return
         due = self.decide_step(state).due
         if rank := self._health.rank_replicas().index(self._name):
             byte_count = len(state.updates) * len(self._chain.latest.model)
@@ -188,7 +196,10 @@ class RoundDriver:
             start_delay=max(next_start - time.monotonic(), 0.0),
         )
         head = msgspec.structs.replace(head, totals=totals.head if totals else msgspec.UNSET)
-        await self._metadata.commit_version(basis, head)
+        is_due = is_switch_due(parent.policy, state, result.content.contributors.ready_proposals)
+        await self._metadata.commit_version(
+            basis, msgspec.structs.replace(head, is_switch_due=is_due)
+        )
         if self._metadata.view.state.head.header_digest == head.header_digest:
             logger.info(
                 "committed version %d with %d contributors, %d flagged, %.0f ms after the seal",

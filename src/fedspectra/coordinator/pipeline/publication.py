@@ -17,6 +17,7 @@ from fedspectra.protocol.manifest import (
     summarize_validation,
 )
 from fedspectra.protocol.model import ValidationMetrics
+from fedspectra.protocol.model_change import Initialization
 from fedspectra.protocol.policy import Policy, encode_bank_policy
 from fedspectra.protocol.wire import Bridges, VersionHeader
 
@@ -28,6 +29,7 @@ class EncodedContributors(Message, frozen=True, kw_only=True):
     client_ids: frozenset[ClientId]
     flagged_count: int
     validation: ValidationMetrics
+    ready_proposals: dict[ClientId, int]
 
 
 def encode_contributors(contributors: Sequence[Contributor]) -> EncodedContributors:
@@ -37,6 +39,9 @@ def encode_contributors(contributors: Sequence[Contributor]) -> EncodedContribut
         client_ids=frozenset(contributor.client_id for contributor in contributors),
         flagged_count=sum(contributor.flagged for contributor in contributors),
         validation=summarize_validation(contributors),
+        ready_proposals={
+            each.client_id: each.ready_proposal for each in contributors if each.ready_proposal
+        },
     )
 
 
@@ -57,6 +62,7 @@ class VersionContent:
     model: bytes
     detector_state: bytes
     optimizer_state: bytes | None = None
+    initialization: Initialization | msgspec.UnsetType = msgspec.UNSET
     seal: Seal
     contributors: EncodedContributors = _NO_CONTRIBUTORS
 
@@ -99,6 +105,7 @@ def create_publication(content: VersionContent, parent: Head | None) -> Publicat
         accepted_baselines=content.seal.accepted_baselines,
         revoked_clients=content.seal.revoked_clients,
         suspended_clients=content.seal.suspended_clients or msgspec.UNSET,
+        initialization=content.initialization,
         contributors=msgspec.Raw(content.contributors.content),  # type: ignore[arg-type]
     )
     restore_version = parent.header.restore_version if parent else msgspec.UNSET

@@ -34,15 +34,25 @@ class ValidatedUpdate:
     key_digest: Digest
     """Of the sender's certificate."""
     untrained_reason: UntrainedReason | None
+    layout_digest: Digest
+    """Of the model that it was validated against."""
+
+
+class LayoutMismatchError(ProtocolError):
+    """The tensors in `body` are not those of the model."""
+
+    def __init__(self, message: str, body: bytes) -> None:
+        super().__init__(message)
+        self.body = body
 
 
 def validate_update(
     body: bytes, layout: TensorLayout, client_id: ClientId, key_digest: Digest
 ) -> ValidatedUpdate:
     """Return the update that `client_id` sent as `body`, or raise `ProtocolError`."""
-    layout = layout.select_precision(body)
+    layout_digest, layout = layout.digest, layout.select_precision(body)
     if not body.startswith(layout.header) or len(body) < layout.byte_count:
-        raise ProtocolError(_describe_layout_mismatch(body, layout))
+        raise LayoutMismatchError(_describe_layout_mismatch(body, layout), body)
     metadata, totals = decode_update_suffix(body[layout.byte_count :])
     if totals:
         validate_totals(totals)
@@ -58,7 +68,9 @@ def validate_update(
         raise ProtocolError(_describe_bad_values(body, layout, norm))
     key = UpdateKey(client_id, metadata.base_version, compute_digest(body))
     reason = _find_untrained_reason(values, layout, norm, metadata)
-    return ValidatedUpdate(key, body, norm, compute_checksum(body), key_digest, reason)
+    return ValidatedUpdate(
+        key, body, norm, compute_checksum(body), key_digest, reason, layout_digest
+    )
 
 
 def _find_untrained_reason(

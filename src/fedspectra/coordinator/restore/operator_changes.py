@@ -15,7 +15,7 @@ from fedspectra.coordinator.restore.files import StoredFiles
 from fedspectra.coordinator.restore.history import parse_audit_version
 from fedspectra.coordinator.revocations import apply_revocations, select_missing_revocations
 from fedspectra.coordinator.storage.checkpoint import Amendment
-from fedspectra.protocol.base import ClientId, Digest
+from fedspectra.protocol.base import ClientId
 from fedspectra.protocol.kit import Enrollment
 from fedspectra.protocol.manifest import Manifest
 from fedspectra.protocol.operator import AuditRecord, OperatorState, RestorePoint
@@ -192,8 +192,8 @@ def find_amendments(
     amendments, kept_changes, lost_changes, policy_change = [], [], [], None
     if (source_version := _find_rollback_source(later_records, restored.version)) is not None:
         description = f"the rollback to version {source_version}"
-        if model_digest := _find_model(files, restored, source_version):
-            amendments.append(Amendment(model_digest=model_digest))
+        if rollback := _find_rollback(files, restored, source_version):
+            amendments.append(rollback)
             kept_changes.append(description)
         else:
             lost_changes.append(description)
@@ -204,8 +204,14 @@ def find_amendments(
         if policy := known_policies.get(change) or _find_policy(files, local_points, version):
             policy_change = (change, policy)
             kept_changes.append(description)
-            if policy != _find_policy(files, [restored], restored.version):
+            restored_policy = _find_policy(files, [restored], restored.version)
+            if policy != restored_policy:
                 amendments.append(Amendment(policy=policy))
+            if restored_policy and (policy.model, policy.proposal) != (
+                restored_policy.model,
+                restored_policy.proposal,
+            ):
+                lost_changes.append("the change of [model]")
         else:
             lost_changes.append(description)
     return RestoredAmendments(tuple(amendments), kept_changes, lost_changes, policy_change)
@@ -242,8 +248,10 @@ def _find_rollback_source(records: Sequence[AuditRecord], restored_version: int)
     return None  # The model descends from the restored one.
 
 
-def _find_model(files: StoredFiles, restored: RestorePoint, version: int) -> Digest | None:
+def _find_rollback(files: StoredFiles, restored: RestorePoint, version: int) -> Amendment | None:
     for _, header in files.iterate_headers(restored.header_digest):
         if header.version == version and files.read_blob(header.model_digest):
-            return header.model_digest
+            content = files.read_blob(header.manifest_digest)
+            model = decode_message(content, Manifest).policy.model if content else None
+            return Amendment(model_digest=header.model_digest, model=model)
     return None

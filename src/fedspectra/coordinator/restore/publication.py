@@ -45,11 +45,15 @@ async def _create_amended_version(
     manifest = decode_message(await store.read_blob(header.manifest_digest), Manifest)
     # The momentum belongs to the model that a rollback replaces.
     optimizer_digest = None if amendment.model_digest else header.optimizer_state_digest
+    # The `[model]` follows the parameters. The manifest of a later proposal is not restored.
+    policy, model = amendment.policy or manifest.policy, amendment.model or manifest.policy.model
+    if (policy.model, policy.proposal) != (model, manifest.policy.proposal):
+        policy = msgspec.structs.replace(policy, model=model, proposal=msgspec.UNSET)
     content = VersionContent(
         version=header.version + 1,
         round=header.round,
         origin="rollback",
-        policy=amendment.policy or manifest.policy,
+        policy=policy,
         model=await store.read_blob(amendment.model_digest or header.model_digest),
         detector_state=await store.read_blob(header.detector_state_digest),
         optimizer_state=await store.read_blob(optimizer_digest) if optimizer_digest else None,

@@ -104,6 +104,10 @@ class Head(Message, frozen=True, kw_only=True):
     """The revocations that a seal has passed on to the detector."""
     pending_revocations: tuple[ClientId, ...] = ()
     """Revocations that the next seal passes on, even if the client is enrolled again by then."""
+    is_switch_due: bool = False
+    """Whether the policy's proposal applies as soon as the open round has no accepted update."""
+    earlier_model_bytes: int = 0
+    """The size of the largest model that a proposal has replaced."""
     totals: TotalsHead | msgspec.UnsetType = msgspec.UNSET
 
     @property

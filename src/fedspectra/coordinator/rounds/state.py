@@ -63,6 +63,11 @@ class RoundState:
         """Whether the head has this release's format, which the earlier releases refuse."""
         return self.head.format_version == HEAD_FORMAT_VERSION
 
+    @property
+    def awaits_switch(self) -> bool:
+        """Whether the next version has another model. No update is accepted until then."""
+        return self.head.is_switch_due and not self.updates
+
     @cached_property
     def account_counts(self) -> dict[ClientId, int]:
         """The clients that make up this round's enrolled data.

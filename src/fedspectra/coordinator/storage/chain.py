@@ -25,6 +25,7 @@ from fedspectra.detection.explanation import find_monitoring_limit
 from fedspectra.protocol.base import ClientId, Digest, compute_digest
 from fedspectra.protocol.errors import VerificationError
 from fedspectra.protocol.evidence import FeedStatus
+from fedspectra.protocol.model import ModelSpec
 from fedspectra.protocol.policy import Policy, RoundPolicy, encode_bank_policy
 from fedspectra.protocol.signature import Diagnosis
 from fedspectra.protocol.tensors import TensorLayout
@@ -44,6 +45,8 @@ class Entry(NamedTuple):
     release: str | None
     monitoring_limit: str | None
     reported_account_count: int | None
+    ready_proposal: int | None = None
+    holds_version: bool = False
 
 
 class _ManifestOutline(msgspec.Struct):
@@ -67,6 +70,8 @@ class _EntryOutline(msgspec.Struct):
     evidence: dict[str, msgspec.Raw] = {}
     feed: FeedStatus | None = None
     release: str | None = None
+    ready_proposal: int | None = None
+    holds_version: bool = False
 
 
 _ENTRY_DECODER = msgspec.json.Decoder(_EntryOutline)
@@ -115,6 +120,7 @@ class VersionChain:
         self._header_digests = bytearray()
         self._amended_policies: dict[int, RoundPolicy] = {}
         self._policy_digests: dict[int, Digest] = {}
+        self._first_model: ModelSpec | None = None
         self._store = store
 
     async def advance(self, head: Head) -> None:
@@ -240,6 +246,15 @@ class VersionChain:
             return self.latest.policy
         return await self._read_header_policy(header)
 
+    async def has_changed_model(self) -> bool:
+        """Return whether the latest `[model]` differs from that of the first readable version."""
+        if self._first_model is None:
+            try:
+                self._first_model = (await self.read_policy(self.versions[0])).model
+            except BlobNotFoundError:
+                self._first_model = self.latest.policy.model
+        return self._first_model != self.latest.policy.model
+
     async def find_bank_policy(self, digest: Digest) -> bytes | None:
         """Return the content that a header's `policy_digest` names. No blob has it."""
         # An amendment keeps its parent's round. The end of each period covers a restore in it.
@@ -302,8 +317,8 @@ class VersionChain:
     async def _find_min_base_version(self, links: list[Link], limit: int) -> tuple[int, bool]:
         """Return `min_base_version` and `is_rollback` of the last of the new `links`.
 
-        `limit` is its `staleness_limit`. A rollback or a restore excludes every earlier base, and
-        a change of the policy those that the previous limit has excluded.
+        `limit` is its `staleness_limit`. A rollback, a restore or another model excludes every
+        earlier base, and a change of the policy those that the previous limit has excluded.
         """
         minimum, rollback_version = max(links[-1].version - limit, 0), None
         if self.versions:
@@ -311,7 +326,7 @@ class VersionChain:
             end_digest = self.get_header_digest(len(self.versions) - 1)
             links = [Link(self.versions[-1], self._rounds[-1], end_digest), *links]
         for parent, link in itertools.pairwise(links[-limit - 2 :]):
-            if (await self._read_link_header(link)).origin == "restore":
+            if (await self._read_link_header(link)).origin in ("restore", "model_change"):
                 minimum = max(minimum, link.version)
             elif link.round == parent.round:
                 try:
@@ -320,7 +335,7 @@ class VersionChain:
                 except BlobNotFoundError:
                     self._record_lost_manifest(link.version)
                     continue
-                if policy == previous:
+                if policy == previous or policy.model != previous.model:
                     minimum, rollback_version = max(minimum, link.version), link.version
                 else:
                     minimum = max(minimum, parent.version - previous.rounds.staleness_limit)
@@ -450,6 +465,8 @@ class VersionChain:
                 outline.release,
                 find_monitoring_limit(outline.release, outline.evidence, outline.feed),
                 round(math.expm1(min(size, 40))) if (size := outline.scores.accounts) else None,
+                outline.ready_proposal,
+                outline.holds_version,
             )
         return manifest.policy, entries
 

@@ -19,6 +19,7 @@ from fedspectra.coordinator.storage.totals import read_totals_file
 from fedspectra.detection.reconciliation.records import NAME_PATTERN
 from fedspectra.protocol.base import Digest, Message, compute_digest
 from fedspectra.protocol.errors import StorageError
+from fedspectra.protocol.model import ModelSpec
 from fedspectra.protocol.operator import AuditRecord, OperatorState, RestorePoint
 from fedspectra.protocol.policy import Policy
 from fedspectra.protocol.wire import Bridges, decode_message
@@ -36,10 +37,12 @@ _OPERATOR_STATE_FILE = "operator-state"
 
 
 class Amendment(Message, frozen=True):
-    """An audited `set-policy` or `rollback` after the restored version. One field is set."""
+    """An audited `set-policy` or `rollback` after the restored version."""
 
     policy: Policy | None = None
     model_digest: Digest | None = None
+    model: ModelSpec | None = None
+    """That of `model_digest`, or None for the restored version's."""
 
 
 class UnpublishedRestore(Message, frozen=True, kw_only=True):

@@ -121,6 +121,8 @@ def _create_contribution(update: messages.PendingUpdate, metadata: UpdateMetadat
         evidence=report.evidence,
         feed=report.feed,
         release=report.release,
+        ready_proposal=report.ready_proposal,
+        holds_version=report.holds_version,
     )
 
 
