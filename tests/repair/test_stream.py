@@ -145,8 +145,8 @@ def test_refit_judges_only_the_rows_whose_sample_disagrees(
     monkeypatch.setattr(PairClassifier, "classify_range", record_range)
     incident = create_incident("duplicate", 0.3, started_at=ONSET)
     graph = repair_stream(snapshot, [incident], PARAMETERS, MODEL, current).graph
-    current.graph.build_overlay_index(snapshot)
-    graph.build_overlay_index(current.graph)
+    current.graph.inherit_indexes(snapshot)
+    graph.inherit_indexes(current.graph)
 
     assert len(judged) / rows.height == pytest.approx(judged_share, abs=0.15)
     np.testing.assert_array_equal(graph.overlay.removed_rows, expected.rows)

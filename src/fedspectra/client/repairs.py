@@ -70,7 +70,7 @@ class Repairer:
                 if plan := _plan_repair(self._graphs, incidents, model_version):
                     repair = plan.fit_repair()
                     # Publishing holds the lock that an ingest needs, so it must find the index.
-                    repair.graph.build_overlay_index(self._get_repair().graph)
+                    repair.graph.inherit_indexes(self._get_repair().graph)
                     self._graphs.publish_repair(repair)
                     self._fit_key, self._reported_version = plan.key, None
                     self._next_report_time = 0.0

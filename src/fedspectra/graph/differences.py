@@ -1,13 +1,13 @@
 """Finds the nodes whose own data differs between two graph versions."""
 
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from typing import NamedTuple
 
 import numpy as np
 
 from fedspectra.arrays import Int64Array, UInt32Array, UInt64Array
-from fedspectra.graph.index.node_set import NodeSet
+from fedspectra.graph.index.node_set import NodeSet, list_distinct_nodes
 from fedspectra.graph.transfers import Column, TransferPart, Transfers
 from fedspectra.graph.version import Graph
 from fedspectra.kernels.compilation import compile_kernel, view_read_only
@@ -80,22 +80,13 @@ def find_changed_nodes(graph: Graph, earlier: Graph) -> UInt32Array:
         found = graph.find_nodes(source.node_keys[nodes]).view(np.uint32)
         return np.minimum(found, np.uint32(graph.node_count))
 
-    sides = _separate_rows(graph, earlier)
-    endpoints = (
-        convert_nodes(nodes, side.graph)
-        for side in sides
-        for chunk in side.iter_transfers(())
-        for nodes in (chunk.src, chunk.dst)
-    )
-    candidates = NodeSet.from_arrays(endpoints, graph.node_count + 1)
-    checksums = np.zeros((2, len(candidates)), np.uint32)
-    for side, sums in zip(sides, checksums, strict=True):
-        for chunk in side.iter_transfers(_COLUMNS):
-            hashes = _hash_transfers(chunk, side.graph.node_keys)
-            for nodes in (chunk.src, chunk.dst):
-                np.add.at(sums, candidates.find_indices(convert_nodes(nodes, side.graph)), hashes)
-    changed = [
-        candidates.list_nodes(0, len(candidates))[checksums[0] != checksums[1]],
+    if changes := graph.list_changed_transfers(earlier):
+        changed = [
+            np.require(n, requirements="W") for each in changes for n in (each.src, each.dst)
+        ]
+    else:
+        changed = [_compare_transfers(graph, earlier, convert_nodes)]
+    changed += [
         graph.account_nodes[find_changed_accounts(graph, earlier)],
         # Unlike another unlabelled account, an undecided one never counts as legitimate.
         np.setxor1d(
@@ -108,8 +99,7 @@ def find_changed_nodes(graph: Graph, earlier: Graph) -> UInt32Array:
     if graph.storage.layout.accounts.nodes.name != earlier.storage.layout.accounts.nodes.name:
         nodes = convert_nodes(earlier.account_nodes, earlier)
         changed.append(nodes[graph.account_rows.take(nodes, mode="clip") < 0])
-    union = NodeSet.from_arrays(changed, graph.node_count + 1)
-    nodes = union.list_nodes(0, len(union))
+    nodes = list_distinct_nodes(changed, graph.node_count + 1)
     return nodes[nodes < graph.node_count]
 
 
@@ -147,6 +137,27 @@ def find_changed_accounts(graph: Graph, earlier: Graph) -> Int64Array:
     return np.concatenate(
         run_in_parallel(compare_accounts, graph.account_count, chunk_size=1 << 14)
     )
+
+
+def _compare_transfers(
+    graph: Graph, earlier: Graph, convert_nodes: Callable[[UInt32Array, Graph], UInt32Array]
+) -> UInt32Array:
+    """Return the nodes whose transfers have different checksums, as `convert_nodes` numbers them."""
+    sides = _separate_rows(graph, earlier)
+    endpoints = (
+        convert_nodes(nodes, side.graph)
+        for side in sides
+        for chunk in side.iter_transfers(())
+        for nodes in (chunk.src, chunk.dst)
+    )
+    candidates = NodeSet.from_arrays(endpoints, graph.node_count + 1)
+    checksums = np.zeros((2, len(candidates)), np.uint32)
+    for side, sums in zip(sides, checksums, strict=True):
+        for chunk in side.iter_transfers(_COLUMNS):
+            hashes = _hash_transfers(chunk, side.graph.node_keys)
+            for nodes in (chunk.src, chunk.dst):
+                np.add.at(sums, candidates.find_indices(convert_nodes(nodes, side.graph)), hashes)
+    return candidates.list_nodes(0, len(candidates))[checksums[0] != checksums[1]]
 
 
 def _separate_rows(graph: Graph, earlier: Graph) -> tuple[_OwnRows, _OwnRows]:

@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 
 from fedspectra.graph.index.adjacency import Adjacency, Segment
 from fedspectra.graph.index.newest import compute_max_times
+from fedspectra.graph.index.node_set import list_distinct_nodes
 from fedspectra.graph.index.node_table import NodeTable
 from fedspectra.graph.index.row_index import build_row_index
 from fedspectra.graph.storage.snapshot import ENDPOINT_COLUMNS, LoadedSnapshot
@@ -78,28 +79,15 @@ class AppliedOverlay:
             adjacency = adjacency.append_segment(Segment(len(column), index, times, max_times))
         return adjacency
 
-    def find_changed_rows(
-        self, earlier: "AppliedOverlay", expired_count: int
-    ) -> NDArray[np.uint32]:
-        """Return the rows that only one of this overlay and `earlier` hides.
-
-        The first `expired_count` rows of the snapshot of `earlier` are not in this one.
-        """
-        first = earlier.removed_rows.searchsorted(np.uint32(expired_count))
-        earlier_rows = earlier.removed_rows[first:] - np.uint32(expired_count)
-        if np.array_equal(earlier_rows, self.removed_rows[: len(earlier_rows)]):
-            return self.removed_rows[len(earlier_rows) :]
-        return np.setxor1d(earlier_rows, self.removed_rows, assume_unique=True)
-
     def update_adjacency(
-        self, direction: Direction, earlier: Adjacency, changed_nodes: NDArray[np.uint32]
+        self, direction: Direction, earlier: Adjacency, changed_nodes: list[NDArray[np.uint32]]
     ) -> Adjacency:
         """Return `build_adjacency(direction)` for an overlay without added rows.
 
         Only `changed_nodes` may hide other positions of their rows than they do in `earlier`.
         """
         adjacency = self._snapshot.build_adjacency(direction)
-        nodes = _find_distinct_nodes(changed_nodes, len(self.node_keys))
+        nodes = list_distinct_nodes(changed_nodes, len(self.node_keys))
         return adjacency.hide_rows(self._is_hidden, nodes, len(self.node_keys), earlier)
 
     @cached_property
@@ -120,13 +108,24 @@ class AppliedOverlay:
         node_count = len(self.node_keys)
         if len(self.removed_rows) > _MAX_ROWS_PER_NODE * node_count:
             return range(node_count)
-        return _find_distinct_nodes(gather_values(endpoints, self.removed_rows), node_count)
+        return list_distinct_nodes([gather_values(endpoints, self.removed_rows)], node_count)
 
 
-def _find_distinct_nodes(nodes: NDArray[np.uint32], node_count: int) -> NDArray[np.uint32]:
-    is_present = np.zeros(node_count, np.bool_)
-    is_present[nodes] = True
-    return np.flatnonzero(is_present).astype(np.uint32)
+def find_changed_rows(
+    overlay: AppliedOverlay | None, earlier: AppliedOverlay | None, expired_count: int
+) -> NDArray[np.uint32]:
+    """Return the rows that only one of `overlay` and `earlier` hides.
+
+    The first `expired_count` rows of the snapshot of `earlier` are not in that of `overlay`.
+    """
+    rows, earlier_rows = (
+        each.removed_rows if each else np.empty(0, np.uint32) for each in (overlay, earlier)
+    )
+    first = earlier_rows.searchsorted(np.uint32(expired_count))
+    earlier_rows = earlier_rows[first:] - np.uint32(expired_count)
+    if np.array_equal(earlier_rows, rows[: len(earlier_rows)]):
+        return rows[len(earlier_rows) :]
+    return np.setxor1d(earlier_rows, rows, assume_unique=True)
 
 
 @compile_kernel

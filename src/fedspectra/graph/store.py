@@ -12,9 +12,10 @@ refers to. Deletion takes the opposite order. A kill therefore leaves unreferenc
 
 import dataclasses
 import fcntl
+import threading
 import time
 import weakref
-from collections.abc import Collection, Iterator
+from collections.abc import Callable, Collection, Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from functools import partial
 from pathlib import Path
@@ -106,6 +107,7 @@ class GraphStore:
         self._verifier = ArrayVerifier(self._arrays)
         self._mappings = FileMappings()
         self._records = RecordCache()
+        self._index_lock = threading.Lock()
         self._plan: IngestPlan | None = None
         self._latest: Graph | None = None
         self._open_graphs: weakref.WeakValueDictionary[str, Graph] = weakref.WeakValueDictionary()
@@ -205,6 +207,10 @@ class GraphStore:
                     raise create_damage_error(overlay_path, f"is damaged ({error!r})") from error
                 if graph.version != version:
                     raise create_damage_error(overlay_path, "does not match its digest")
+                if earlier := self._find_predecessor(
+                    graph.snapshot, lambda each: bool(each.overlay)
+                ):
+                    graph.inherit_indexes(earlier)
             return self._track_graph(graph)
 
     def publish_graph(self, graph: Graph) -> Graph:
@@ -428,14 +434,32 @@ class GraphStore:
         return graph
 
     def _open_record(self, record: SnapshotRecord, indexes: NodeIndexes | None = None) -> Graph:
+        indexes = indexes or NodeIndexes()
+        if earlier := self._find_predecessor(record.layout.snapshot, lambda _: True):
+            earlier.storage.share_values(record.layout, indexes)
         snapshot = LoadedSnapshot(record.layout, FileStorage(self._arrays, self._mappings), indexes)
         check_memory(snapshot.byte_count, len(snapshot.account_nodes))
         self._verifier.verify_arrays(snapshot.arrays, record.checksums)
+        if earlier:
+            with self._index_lock:
+                snapshot.inherit_indexes(earlier.storage)
         graph = Graph(
             snapshot, options=msgspec.json.decode(record.source.options, type=TableOptions)
         )
         graph.has_loose_ids = graph.options.id_matching == "loose"
+        if earlier := self._find_predecessor(graph.snapshot, lambda each: each.overlay is None):
+            graph.inherit_indexes(earlier)
         return self._track_graph(graph)
+
+    def _find_predecessor(
+        self, snapshot: int, is_eligible: Callable[[Graph], bool]
+    ) -> Graph | None:
+        """Return the latest eligible graph up to `snapshot` that is still in use."""
+        graphs = [graph for reference in self._open_graphs.valuerefs() if (graph := reference())]
+        eligible = (
+            each for each in graphs[::-1] if each.snapshot <= snapshot and is_eligible(each)
+        )
+        return max(eligible, key=lambda each: each.snapshot, default=None)
 
     def _track_graph(self, graph: Graph) -> Graph:
         self._open_graphs[graph.version] = graph

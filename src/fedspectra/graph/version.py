@@ -3,7 +3,7 @@
 import dataclasses
 import threading
 from collections.abc import Iterator, Sequence
-from functools import cached_property
+from functools import cached_property, partial
 from itertools import accumulate
 from typing import Any
 
@@ -15,8 +15,9 @@ from numpy.typing import NDArray
 from fedspectra.graph import memory
 from fedspectra.graph.index.adjacency import Adjacency, AdjacencyTables
 from fedspectra.graph.index.newest import Newest
+from fedspectra.graph.index.node_set import list_distinct_nodes
 from fedspectra.graph.index.selection import NO_FANOUT
-from fedspectra.graph.overlay import AppliedOverlay
+from fedspectra.graph.overlay import AppliedOverlay, find_changed_rows
 from fedspectra.graph.row_summary import classify_times
 from fedspectra.graph.storage.arrays import MemoryStorage
 from fedspectra.graph.storage.labels import LabelRows
@@ -35,6 +36,7 @@ from fedspectra.graph.transfers import (
     Transfers,
 )
 from fedspectra.kernels.gather import gather_columns
+from fedspectra.kernels.threads import run_concurrently
 from fedspectra.tables import TableOptions
 
 _CHUNK_ROW_COUNT = 1 << 22
@@ -87,6 +89,7 @@ class Graph:
             self.transfer_count += overlay.added_count - len(overlay.removed_rows)
         self._adjacencies: dict[Direction, Adjacency] = {}
         self._adjacency_lock = threading.Lock()
+        self._degrees: dict[Direction, NDArray[np.uint32]] = {}
 
     @cached_property
     def version(self) -> str:
@@ -171,13 +174,13 @@ class Graph:
     def has_column(self, name: Column) -> bool:
         return name in self.storage.columns
 
-    @cached_property
+    @property
     def out_degree(self) -> NDArray[np.uint32]:
-        return self._get_adjacency("outgoing").count_degrees(self.node_count)
+        return self._get_degrees("outgoing")
 
-    @cached_property
+    @property
     def in_degree(self) -> NDArray[np.uint32]:
-        return self._get_adjacency("incoming").count_degrees(self.node_count)
+        return self._get_degrees("incoming")
 
     def read_account_ids(self, rows: NDArray[np.int64] | None = None) -> pl.Series:
         """Return the `account_id` of `rows`, by default all, with its type in the input."""
@@ -206,25 +209,45 @@ class Graph:
         indexes = dataclasses.replace(self.storage.indexes, labels=None)
         return Graph(LoadedSnapshot(layout, storage, indexes), options=self.options)
 
-    def build_overlay_index(self, earlier: "Graph") -> None:
-        """Index the overlay now, and not on its first use.
+    def inherit_indexes(self, earlier: "Graph") -> None:
+        """Index the overlay now, and update the degrees that `earlier` has counted.
 
-        If `earlier` shares rows with this graph, its index is updated: only the endpoints of the
-        expired rows, and of the rows that just one of the two hides, are read.
+        If `earlier` shares rows with this graph, only the endpoints of the rows that just one of
+        the two shows are read.
         """
-        own, other, shared_count = self.overlay, earlier.overlay, self.count_shared_rows(earlier)
+        changes = self.list_changed_transfers(earlier)
+
+        def inherit_direction(direction: Direction) -> None:
+            name, adjacency = ENDPOINT_COLUMNS[direction], earlier._adjacencies.get(direction)
+            endpoints = [getattr(each, name) for each in changes]
+            if changes and self.overlay and earlier.overlay and adjacency:
+                updated = self.overlay.update_adjacency(direction, adjacency, endpoints[1:])
+                self._adjacencies.setdefault(direction, updated)
+            adjacency = self._get_adjacency(direction)
+            if changes and (degrees := earlier._degrees.get(direction)) is not None:
+                nodes = list_distinct_nodes(endpoints, self.node_count)
+                self._degrees[direction] = adjacency.update_degrees(degrees, nodes, self.node_count)
+
+        run_concurrently(*(partial(inherit_direction, each) for each in ENDPOINT_COLUMNS))
+
+    def list_changed_transfers(self, earlier: "Graph") -> list[Transfers]:
+        """Return the transfers appended since `earlier`, the expired ones, and those hidden in one.
+
+        The result is empty unless the two graphs share rows, and neither overlay adds any.
+        """
+        shared_count = self.count_shared_rows(earlier)
         if self.snapshot_id == earlier.snapshot_id:
             shared_count = self.snapshot_row_count
-        if own and other and shared_count and not (own.added_count or other.added_count):
-            expired = earlier.slice_transfers(0, earlier.snapshot_row_count - shared_count, ())
-            changed = self.read_transfers(own.find_changed_rows(other, len(expired)), ())
-            for direction, name in ENDPOINT_COLUMNS.items():
-                if adjacency := earlier._adjacencies.get(direction):
-                    nodes = np.concatenate((getattr(expired, name), getattr(changed, name)))
-                    updated = own.update_adjacency(direction, adjacency, nodes)
-                    self._adjacencies.setdefault(direction, updated)
-        for direction in ENDPOINT_COLUMNS:
-            self._get_adjacency(direction)
+        if not shared_count or any(g.row_count > g.snapshot_row_count for g in (self, earlier)):
+            return []
+        expired_count = earlier.snapshot_row_count - shared_count
+        return [
+            self.slice_transfers(shared_count, self.snapshot_row_count, ()),
+            earlier.slice_transfers(0, expired_count, ()),
+            self.read_transfers(
+                find_changed_rows(self.overlay, earlier.overlay, expired_count), ()
+            ),
+        ]
 
     def iter_transfers(
         self, start: int = 0, columns: Sequence[Column] = ALL_COLUMNS
@@ -402,6 +425,11 @@ class Graph:
     def _read_columns(self, names: list[str], rows: NDArray[np.uint32]) -> dict[str, NDArray[Any]]:
         pairs = [*map(self.get_column_pair, names)]
         return dict(zip(names, gather_columns(pairs, rows), strict=True))
+
+    def _get_degrees(self, direction: Direction) -> NDArray[np.uint32]:
+        if direction not in self._degrees:
+            self._degrees[direction] = self._get_adjacency(direction).count_degrees(self.node_count)
+        return self._degrees[direction]
 
     def _get_adjacency(self, direction: Direction) -> Adjacency:
         if direction not in self._adjacencies:

@@ -29,7 +29,7 @@ def extend_repair(repair: Repair, snapshot: Graph) -> Repair:
         selections.append(repair.row_filter.select_rows(snapshot, rows, classes))
     changes, additions = merge_changes(selections), list(_keep_additions(repair, snapshot))
     graph = apply_changes(snapshot, [*changes, *(carried for _, carried in additions)], earlier)
-    graph.build_overlay_index(earlier)
+    graph.inherit_indexes(earlier)
     return replace(repair, graph=graph, changes=(*changes, *(each for each, _ in additions)))
 
 

@@ -18,8 +18,10 @@ from fedspectra.graph.index.scans import copy_rows, count_kept_rows, replace_ent
 from fedspectra.graph.index.selection import (
     ARRAY_COUNT,
     SegmentTable,
+    find_ranges,
     find_rows,
     select_rows,
+    sum_ranges,
     write_degrees,
 )
 from fedspectra.kernels.gather import concatenate_words
@@ -105,6 +107,25 @@ class Adjacency:
         degrees = np.empty(node_count, np.uint32)
         tables = (self._table, self._removal_table)
         run_in_parallel(write_degrees, node_count, *tables, degrees, chunk_size=1 << 18)
+        return degrees
+
+    def update_degrees(
+        self, earlier: UInt32Array, nodes: UInt32Array, node_count: int
+    ) -> UInt32Array:
+        """Return `count_degrees`, from `earlier` ones that differ only at `nodes`."""
+        if len(nodes) == 0 and len(earlier) == node_count:
+            return earlier
+        degrees = np.zeros(node_count, np.uint32)
+
+        def copy_chunk(start: int, stop: int) -> None:
+            degrees[start:stop] = earlier[start:stop]
+
+        def count_chunk(start: int, stop: int) -> None:
+            chunk, tables = nodes[start:stop], (self._table, self._removal_table)
+            degrees[chunk] = sum_ranges(*(find_ranges(chunk, table) for table in tables))
+
+        run_in_parallel(copy_chunk, len(earlier), chunk_size=1 << 21)
+        run_in_parallel(count_chunk, len(nodes), chunk_size=4 * _CHUNK_NODE_COUNT)
         return degrees
 
     def find_rows(

@@ -47,6 +47,12 @@ class NodeSet:
         return _count_lower_bits(self._bitmap, self._first_indices, nodes)
 
 
+def list_distinct_nodes(arrays: Iterable[UInt32Array], node_count: int) -> UInt32Array:
+    """Return the ascending union of `arrays`, whose values are below `node_count`."""
+    nodes = NodeSet.from_arrays(arrays, node_count)
+    return nodes.list_nodes(0, len(nodes))
+
+
 @compile_kernel
 def _set_bits(nodes: UInt32Array, bitmap: UInt32Array) -> None:
     for node in nodes:

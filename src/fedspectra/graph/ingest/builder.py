@@ -66,7 +66,7 @@ class SnapshotBuilder:
         self.accounts = layout.accounts if layout else None
         self.labels = layout.labels if layout else None
         self.transfers = layout.transfers if layout else None
-        self._base, self._correction_count = base, layout.correction_count if layout else 0
+        self._correction_count = layout.correction_count if layout else 0
         self.parts = list(layout.parts) if layout else []
         self._bank_indices = {
             code: index for index, code in enumerate(layout.bank_codes if layout else ("",))
@@ -90,11 +90,7 @@ class SnapshotBuilder:
 
     def get_indexes(self) -> NodeIndexes:
         self._account_rows.add_nodes(self.node_table.node_count)
-        indexes, base = NodeIndexes(self.node_table, self._account_rows), self._base
-        if base and base.layout.accounts == self.accounts:
-            indexes.account_values = base.account_values
-            indexes.labels = base.indexes.labels if base.layout.labels == self.labels else None
-        return indexes
+        return NodeIndexes(self.node_table, self._account_rows)
 
     def find_accounts(self, keys: NDArray[np.uint64]) -> NDArray[np.bool_]:
         """Return whether each of the node `keys` is one of the accounts so far."""

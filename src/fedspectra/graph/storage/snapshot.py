@@ -25,7 +25,7 @@ ENDPOINT_COLUMNS: dict[Direction, str] = {"outgoing": "src", "incoming": "dst"}
 
 @dataclass
 class NodeIndexes:
-    """What a snapshot builds on first use, unless its builder has passed it on."""
+    """What a snapshot builds on first use, unless its builder or predecessor has passed it on."""
 
     node_table: NodeTable | None = None
     account_rows: AccountRows | None = None
@@ -56,6 +56,30 @@ class LoadedSnapshot:
     @property
     def byte_count(self) -> int:
         return sum(values.nbytes for values in self.arrays.values())
+
+    def share_values(self, layout: SnapshotLayout, indexes: NodeIndexes) -> None:
+        """Give the `indexes` of a later `layout` the values and labels that it has not changed."""
+        if layout.accounts == self.layout.accounts:
+            indexes.account_values = self.account_values
+            if layout.labels == self.layout.labels:
+                indexes.labels = self.indexes.labels
+
+    def inherit_indexes(self, earlier: "LoadedSnapshot") -> None:
+        """Extend the indexes of `earlier`, unless the nodes were renumbered or another has done so.
+
+        Only one thread at a time may call this.
+        """
+        own, other, table = self.layout, earlier.layout, earlier.indexes.node_table
+        node_count, account_count = len(earlier.node_keys), len(earlier.account_nodes)
+        is_extension = own.node_keys.name == other.node_keys.name and not self.indexes.node_table
+        if is_extension and table and table.node_count == node_count:
+            table.assign_nodes(self.node_keys[node_count:])
+            self.indexes.node_table = table
+            if own.accounts.nodes.name == other.accounts.nodes.name:
+                rows = earlier.get_account_index().create_successor()
+                rows.add_nodes(len(self.node_keys))
+                rows.add_accounts(self.account_nodes[account_count:], account_count)
+                self.indexes.account_rows = rows
 
     def find_nodes(self, keys: NDArray[np.uint64]) -> NDArray[np.int32]:
         """Return the node of each key, or -1."""

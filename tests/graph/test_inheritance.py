@@ -1,0 +1,67 @@
+"""A graph reuses the indexes of an earlier one, in the writing process and in a reading one."""
+
+import numpy as np
+import pytest
+
+from fedspectra.graph.index.adjacency import Adjacency
+from fedspectra.graph.index.node_table import NodeTable
+from fedspectra.graph.store import GraphStore
+from fedspectra.graph.transfers import Overlay
+from tests.support.graph.banks import describe_graph
+
+
+def describe_stored_version(bank, version):
+    return describe_graph(GraphStore(bank.store.directory).open_version(version))
+
+
+def hide_rows(bank, snapshot):
+    rows = bank.generator.choice(snapshot.row_count, 20, replace=False).astype(np.uint32)
+    return snapshot.with_overlay(Overlay(rows))
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_writer_and_reader_equal_a_new_process_after_any_changes(bank, seed):
+    generator, reader = np.random.default_rng(seed), GraphStore(bank.store.directory)
+    graph, history = bank.ingest(), []
+    for step in range(20):
+        paths = [bank.add_transfers(300, first_dst=step) for _ in range(generator.integers(1, 3))]
+        if generator.random() < 0.4:
+            bank.add_accounts(5)  # They were external nodes.
+        if generator.random() < 0.5:
+            bank.expire_oldest_part()
+        earlier, graph = graph, bank.ingest()
+        if generator.random() < 0.2:
+            bank.add_transfers(100).rename(paths[0])
+            graph = bank.ingest()
+        if generator.random() < 0.6:
+            graph = bank.store.publish_graph(hide_rows(bank, graph))
+            graph.inherit_indexes(earlier)
+        if generator.random() < 0.3:
+            bank.store.compact()
+        expected = describe_stored_version(bank, graph.version)
+        assert describe_graph(graph) == expected
+        if generator.random() < 0.8:
+            history = [*history[-2:], (reader.open_version(graph.version), expected)]
+        assert all(describe_graph(each) == description for each, description in history)
+
+
+@pytest.mark.parametrize("has_overlay", [False, True])
+def test_reader_follows_an_append_without_indexing_all_nodes(bank, monkeypatch, has_overlay):
+    def publish_version():
+        snapshot = bank.ingest()
+        graph = bank.store.publish_graph(hide_rows(bank, snapshot)) if has_overlay else snapshot
+        return graph.version
+
+    bank.add_transfers(3000)
+    reader = GraphStore(bank.store.directory)
+    describe_graph(earlier := reader.open_version(publish_version()))
+    bank.expire_oldest_part()
+    bank.add_transfers(100, first_dst=1000)
+    expected = describe_stored_version(bank, version := publish_version())
+    monkeypatch.delattr(NodeTable, "from_distinct_keys")
+    monkeypatch.delattr(Adjacency, "count_degrees")
+
+    graph = reader.open_version(version)
+
+    assert describe_graph(graph) == expected
+    assert graph.labels is earlier.labels
