@@ -23,7 +23,12 @@ _STAGES = {
     "compaction": "client.scored_graphs.ScoredGraphs.compact_store",
     "epoch": "client.scoring.epochs.fit_epoch",
     "changed_nodes": "client.scoring.changes.find_changed_nodes",
-    "part_inference": "client.scoring.publisher.ScorePublisher._publish_nodes",
+    "epoch_check": "learning.epoch.Epoch.is_valid_for",
+    "message_reset": "client.scoring.scorer.IncrementalScorer.advance_graph",
+    "part_inference": "client.scoring.publisher.ScorePublisher._publish_pending_nodes",
+    "pass_selection": "client.scoring.publisher.list_shard_batches",
+    "pass_inference": "client.scoring.scorer.IncrementalScorer.score_batches",
+    "score_file": "client.scoring.directory.ScoreDirectory.publish_scores",
 }
 
 
@@ -31,10 +36,10 @@ def instrument_client(path: Path) -> None:
     """Time `_STAGES`, and each round until the version that counts its update has arrived."""
     from fedspectra.client.bank import Client
 
-    def record_duration(stage: str, started_at: float) -> None:
+    def record_duration(stage: str, started_at: float, **fields: int) -> None:
         with path.open("a") as file:
             event = {"stage": stage, "at": started_at, "seconds": time.monotonic() - started_at}
-            file.write(json.dumps(event) + "\n")
+            file.write(json.dumps(event | fields) + "\n")
 
     def wrap_function(stage: str, function):
         def call_function(*arguments, **options):
@@ -59,7 +64,8 @@ def instrument_client(path: Path) -> None:
 
     def finish_round(client, model_version):
         if start_times:
-            record_duration("round" if len(start_times) > 1 else "first_round", start_times[-1])
+            stage = "round" if len(start_times) > 1 else "first_round"
+            record_duration(stage, start_times[-1], version=model_version.version)
         observe_version(client, model_version)
 
     Client.produce_update, Client.observe_version = start_round, finish_round

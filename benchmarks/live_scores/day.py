@@ -12,7 +12,7 @@ import polars as pl
 from benchmarks.bank_scale.cluster import run_cluster
 from benchmarks.live_scores.feed import PartFeed
 from benchmarks.live_scores.roofline import compute_roofline
-from benchmarks.live_scores.running_bank import CLIENT_SETTINGS, RunningBank, get_position, run_bank
+from benchmarks.live_scores.running_bank import CLIENT_SETTINGS, run_bank
 from fedspectra.client.scoring.directory import SHARD_COUNT
 
 _PEAK_ROW_COUNT = 2_400_000
@@ -34,18 +34,16 @@ def measure_day(feed: PartFeed, part_count: int, round_interval: float = 10.0) -
         bank.wait_until(lambda: len(bank.read_durations().filter(is_new_round)))
         if part_count == 0:
             return {"peak_anonymous_gib": bank.peak_anonymous_gib}
-        started_at, stop = time.monotonic(), _read_position(bank) + SHARD_COUNT
-        bank.wait_until(lambda: _read_position(bank) >= stop)
-        pass_seconds = time.monotonic() - started_at
-        bank.record_duration("pass", started_at, pass_seconds)
-        started_at, start_position, prediction = time.monotonic(), _read_position(bank), None
+        _, at, seconds, version = bank.read_durations().filter(is_new_round).row(0)
+        bank.time_pass(version, at + seconds)
+        started_at, start_position, prediction = time.monotonic(), bank.read_position(), None
         for index in range(first_index, first_index + part_count):
             time.sleep(_PAUSE_SECONDS)
             if index == _PREDICT_PART_INDEX:
                 output = ("--output", bank.directory / "all.parquet")
                 prediction = pool.submit(bank.time_command, "predict_all", "predict", *output)
             scores = bank.time_part("part", has_duplicates=index >= _HEALTHY_PART_COUNT)
-        shard_rate = (_read_position(bank) - start_position) / (time.monotonic() - started_at)
+        shard_rate = (bank.read_position() - start_position) / (time.monotonic() - started_at)
         if prediction:
             prediction.result()
         difference = bank.compare_with_predict(scores)
@@ -54,17 +52,13 @@ def measure_day(feed: PartFeed, part_count: int, round_interval: float = 10.0) -
         time.sleep(round_interval)
         bank.time_part("peak_part", row_count=_PEAK_ROW_COUNT)
     return {
-        "pass_seconds_without_parts": pass_seconds,
+        "pass_seconds": bank.read_durations().filter(stage="pass")["seconds"].to_list(),
         "count_median_p99_max_s": _summarize_durations(bank.read_durations()),
         "pass_minutes": SHARD_COUNT / shard_rate / 60 if shard_rate else None,
         "difference_from_predict": difference,
         "peak_anonymous_gib": bank.peak_anonymous_gib,
         **compute_roofline(config_path.parent / "state", scores["account_id"]),
     }
-
-
-def _read_position(bank: RunningBank) -> int:
-    return get_position(max(bank.list_score_files()))
 
 
 def _summarize_durations(durations: pl.DataFrame) -> dict[str, list[float]]:

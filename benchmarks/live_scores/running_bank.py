@@ -13,9 +13,11 @@ import polars as pl
 
 from benchmarks.bank_scale.processes import read_anonymous_gib
 from benchmarks.live_scores.feed import PartFeed
+from fedspectra.client.scoring.directory import SHARD_COUNT
 
 CLIENT_SETTINGS = 'output.scores = "scores"'
 _TIMEOUT = 600
+_EVENT_SCHEMA = {"stage": pl.String, "at": pl.Float64, "seconds": pl.Float64, "version": pl.Int64}
 
 
 def get_position(name: str) -> int:
@@ -43,6 +45,23 @@ class RunningBank:
 
     def list_score_files(self) -> set[str]:
         return {name for name in os.listdir(self._scores_directory) if name.endswith(".parquet")}  # noqa: PTH208
+
+    def read_position(self) -> int:
+        return get_position(max(self.list_score_files()))
+
+    def time_pass(self, version: int, received_at: float) -> None:
+        """Wait until every account has a score of `version` or later."""
+
+        def read_version(name: str) -> int:
+            scores = pl.scan_parquet(self._scores_directory / name)
+            return scores.select(pl.col("model_version").first()).collect().item() or 0
+
+        self.wait_until(lambda: read_version(max(self.list_score_files())) >= version)
+        names = sorted(self.list_score_files(), reverse=True)
+        earlier = next((name for name in names if read_version(name) < version), None)
+        stop = (get_position(earlier) if earlier else 0) + SHARD_COUNT
+        self.wait_until(lambda: self.read_position() >= stop)
+        self.record_duration("pass", received_at, time.monotonic() - received_at)
 
     def time_part(self, stage: str, **options: int) -> pl.DataFrame:
         """Call `PartFeed.deliver_part(**options)`, and return the new scores of its accounts."""
@@ -107,7 +126,7 @@ class RunningBank:
 
     def read_durations(self) -> pl.DataFrame:
         """Return `stage`, its monotonic start time `at`, and `seconds` of every measurement."""
-        return pl.read_ndjson((self.directory / "stages.jsonl").read_bytes())
+        return pl.read_ndjson((self.directory / "stages.jsonl").read_bytes(), schema=_EVENT_SCHEMA)
 
 
 @contextmanager

@@ -3,6 +3,7 @@
 import logging
 import shutil
 import threading
+from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
@@ -96,7 +97,9 @@ class ScoredGraphs:
         )
         self.store = self._open_store()
         self.current: ScoredGraph | None = None
-        self._unscored: tuple[Graph, Examples] | None = None
+        self.offer_graph: Callable[[Graph], None] = lambda _: None
+        """Gets each new snapshot with its repair, before its examples and signatures exist."""
+        self._unscored: tuple[Graph, Examples | None] | None = None
         self._record_path = state_directory / _RECORD_NAME
         self._record: _Record | None = None
         self._lock = threading.Lock()
@@ -242,15 +245,21 @@ class ScoredGraphs:
             return
         base = self.current.repair if self.current and previous else None
         self._derived_stores.loose_keys.resolve_keys(source)
+        repair = extend_repair(base, snapshot) if base else Repair(snapshot)
+        self.offer_graph(repair.graph)
 
-        def derive_data() -> tuple[Repair, DerivedData]:
-            examples = self._derived_stores.record_examples(snapshot, previous, model_version)
-            repair = extend_repair(base, snapshot) if base else Repair(snapshot)
+        def derive_data() -> DerivedData:
+            try:
+                examples = self._derived_stores.record_examples(snapshot, previous, model_version)
+            except Exception:
+                if base and self.current:  # The offered graph must still follow new versions.
+                    self._unscored = repair.graph, self.current.derived.examples
+                raise
             self._unscored = repair.graph, examples
-            return repair, self._derived_stores.record_snapshot(snapshot, examples, model_version)
+            return self._derived_stores.record_snapshot(snapshot, examples, model_version)
 
         results: list[Any] = run_concurrently(derive_data, partial(self._score_snapshot, snapshot))
-        (repair, derived), record = results
+        derived, record = results
         with self._lock:
             if base and self.current and self.current.repair is not base:  # Fitted meanwhile.
                 repair = self.current.repair

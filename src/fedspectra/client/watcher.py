@@ -4,6 +4,7 @@ It polls the modification time of a few directories, which unlike inotify works 
 """
 
 import asyncio
+import math
 import os
 import time
 from contextlib import suppress
@@ -15,13 +16,16 @@ from fedspectra.tables import BankSource
 from fedspectra.tables.sources.names import is_ignored_name
 
 _CHECK_INTERVAL = 0.05
+_CORRECTION_DELAY = 0.5
+"""Seconds without a further replacement, so that a job that corrects several parts can finish."""
 _TIME_RESOLUTION_SECONDS = 2.0
 """A directory that was modified this recently can change again without getting another time."""
 
 
 class _Listing(NamedTuple):
     modified_at: float
-    names: frozenset[str]
+    inodes: dict[str, int]
+    """By name. A rename over a file changes its inode."""
 
 
 class PartWatcher:
@@ -29,10 +33,11 @@ class PartWatcher:
 
     def __init__(self, source: BankSource) -> None:
         self._roots = source.list_paths()
+        self._corrected_at = math.inf
         self._listings: dict[Path, _Listing] = {}
 
     async def wait_for_part(self, graph: Graph | None, timeout: float) -> bool:
-        """Return whether a part was added since the previous call, within `timeout` seconds."""
+        """Return whether a part is added or corrected within `timeout` seconds, or was before."""
         directories = set(self._roots)
         if graph and graph.transfer_parts:
             parents = Path(graph.transfer_parts[-1].name).parents
@@ -50,7 +55,13 @@ class PartWatcher:
             with suppress(OSError):  # The table is one file, or the ingest reports the problem.
                 listings[directory] = _update_listing(directory, previous.get(directory))
         self._listings = listings
-        return any(_is_extended(each, previous.get(path)) for path, each in listings.items())
+        pairs = [(each, previous.get(path)) for path, each in listings.items()]
+        if any(_is_corrected(*pair) for pair in pairs):
+            self._corrected_at = time.monotonic()
+        is_settled = time.monotonic() >= self._corrected_at + _CORRECTION_DELAY
+        if is_noticed := is_settled or any(_is_extended(*pair) for pair in pairs):
+            self._corrected_at = math.inf
+        return is_noticed
 
 
 def _update_listing(directory: Path, listing: _Listing | None) -> _Listing:
@@ -58,7 +69,17 @@ def _update_listing(directory: Path, listing: _Listing | None) -> _Listing:
     is_recent = abs(time.time() - modified_at) < _TIME_RESOLUTION_SECONDS
     if listing and listing.modified_at == modified_at and not is_recent:
         return listing
-    return _Listing(modified_at, frozenset(os.listdir(directory)))  # noqa: PTH208
+    with os.scandir(directory) as entries:
+        return _Listing(modified_at, {entry.name: entry.inode() for entry in entries})
+
+
+def _is_corrected(listing: _Listing, previous: _Listing | None) -> bool:
+    """Return whether some parts of `previous`, but under half, were replaced under their names."""
+    if previous is None or listing.inodes == previous.inodes:
+        return False
+    names = {name for name, _ in listing.inodes.items() - previous.inodes.items()}
+    count = sum(name in previous.inodes and not is_ignored_name(name) for name in names)
+    return 0 < 2 * count < len(previous.inodes)
 
 
 def _is_extended(listing: _Listing, previous: _Listing | None) -> bool:
@@ -68,6 +89,6 @@ def _is_extended(listing: _Listing, previous: _Listing | None) -> bool:
     """
     if previous is None or listing is previous:
         return previous is None
-    new_names = listing.names - previous.names
-    kept_count = len(listing.names) - len(new_names)
-    return not all(map(is_ignored_name, new_names)) and kept_count >= len(previous.names) // 2
+    new_names = listing.inodes.keys() - previous.inodes.keys()
+    kept_count = len(listing.inodes) - len(new_names)
+    return not all(map(is_ignored_name, new_names)) and kept_count >= len(previous.inodes) // 2

@@ -142,7 +142,7 @@ def find_changed_accounts(graph: Graph, earlier: Graph) -> Int64Array:
 def _compare_transfers(
     graph: Graph, earlier: Graph, convert_nodes: Callable[[UInt32Array, Graph], UInt32Array]
 ) -> UInt32Array:
-    """Return the nodes whose transfers have different checksums, as `convert_nodes` numbers them."""
+    """Return the nodes whose transfers have different checksums, numbered by `convert_nodes`."""
     sides = _separate_rows(graph, earlier)
     endpoints = (
         convert_nodes(nodes, side.graph)
@@ -157,7 +157,7 @@ def _compare_transfers(
             hashes = _hash_transfers(chunk, side.graph.node_keys)
             for nodes in (chunk.src, chunk.dst):
                 np.add.at(sums, candidates.find_indices(convert_nodes(nodes, side.graph)), hashes)
-    return candidates.list_nodes(0, len(candidates))[checksums[0] != checksums[1]]
+    return candidates.list_nodes(0, len(candidates)).compress(checksums[0] != checksums[1])
 
 
 def _separate_rows(graph: Graph, earlier: Graph) -> tuple[_OwnRows, _OwnRows]:

@@ -27,6 +27,7 @@ _pool = ThreadPoolExecutor(_thread_count, thread_name_prefix="kernel")
 _background_pool = ThreadPoolExecutor(
     _thread_count, "background", os.nice, (10 if sys.platform == "linux" else 0,)
 )
+_reserved_pool = ThreadPoolExecutor(_thread_count, "reserved")
 _thread_state = threading.local()
 
 
@@ -97,13 +98,18 @@ def _limit_blas_threads() -> None:
 
 
 @contextmanager
-def use_background_pool() -> Iterator[None]:
-    """Give this thread's parallel calls their own workers, which yield the cores to others."""
-    _thread_state.pool = _background_pool
+def _use_pool(pool: ThreadPoolExecutor) -> Iterator[None]:
+    _thread_state.pool = pool
     try:
         yield
     finally:
         del _thread_state.pool
+
+
+use_background_pool = partial(_use_pool, _background_pool)
+"""Gives this thread's parallel calls their own workers, which yield the cores to others."""
+use_reserved_pool = partial(_use_pool, _reserved_pool)
+"""Gives them workers that no other thread occupies, for the one task with a latency target."""
 
 
 def is_parallel() -> bool:

@@ -126,7 +126,7 @@ def compute_implied_share(legitimate_count: int, fraud_count: int, unlabelled_co
 def count_labels(labels: Labels, class_count: int) -> NDArray[np.int64]:
     """Return the number of `labels` of each class."""
 
-    def count_chunk(start: int, stop: int) -> list[int]:
+    def count_chunk(start: int, stop: int) -> list[np.intp]:
         return [np.count_nonzero(labels[start:stop] == label) for label in range(class_count)]
 
     return np.asarray(np.sum(run_in_parallel(count_chunk, len(labels) or 1, chunk_size=1 << 20), 0))

@@ -1,13 +1,17 @@
 """Inference that keeps each node's first-hop message between calls, and between snapshots."""
 
+import sys
 from typing import NamedTuple
 
 import numpy as np
 import torch
 
 from fedspectra.arrays import Float32Array, UInt32Array
+from fedspectra.graph.index.node_set import list_distinct_nodes
+from fedspectra.kernels.compilation import compile_kernel
 from fedspectra.kernels.gather import allocate_records
-from fedspectra.kernels.threads import run_in_parallel
+from fedspectra.kernels.memory import PREFETCH_DISTANCE, prefetch
+from fedspectra.kernels.threads import is_parallel, run_in_parallel
 from fedspectra.learning.fused import STATE_WORD_COUNT, create_weights, encode_nodes, score_nodes
 from fedspectra.learning.inference import Predictor
 from fedspectra.learning.inputs.label_evidence import get_evidence_size
@@ -17,6 +21,8 @@ from fedspectra.learning.labels import AccountRows
 from fedspectra.learning.layerwise import get_chunk_size
 from fedspectra.learning.states import allocate_state_records, compress_states, read_states
 
+BATCH_SIZE = 4096
+"""The accounts that one thread scores in about 20 ms, if their partners have messages."""
 _SPARE_NODE_SHARE = 1 / 8
 """Room for new nodes. It takes no memory until they arrive."""
 _MAX_REFRESHED_NODE_COUNT = 1 << 15
@@ -38,14 +44,12 @@ class MessageTable:
     A message is what an account reads of a partner: its label sets and the leading columns of its
     state, 64 bytes under the default model. It is stamped with the `revision` of the graph that it
     was computed from. Without the memory for them, or with a network of several hops, no message
-    is kept. Only one thread at a time may use a table.
+    is kept. Threads may call `predict_probabilities` at once with the same `min_revision`.
     """
 
     def __init__(self, predictor: Predictor) -> None:
-        self.predictor, self.revision = predictor, 1
-        self._builder = builder = predictor.builder
+        self.revision, builder = 0, predictor.builder
         graph, network = builder.graph, predictor.network
-        self._weights = create_weights(network)
         self._state_size = network.encode(torch.zeros(1, builder.shape.node_input_size)).shape[1]
         self._source_size = min(network.source_size or self._state_size, self._state_size)
         self._tag_count = get_evidence_size(builder.shape.class_count)
@@ -54,29 +58,34 @@ class MessageTable:
         def get_capacity(words_per_node: int) -> int:
             has_memory = graph.has_spare_memory(_WORD_SIZE * words_per_node * graph.node_count)
             is_kept = has_memory and network.hop_count == 1
-            return int((1 + _SPARE_NODE_SHARE) * graph.node_count) if is_kept else 0
+            return int((1 + _SPARE_NODE_SHARE) * graph.node_count) + 1 if is_kept else 0
 
         self._messages = allocate_records(get_capacity(word_count + 1), word_count)
         self._revisions = np.zeros(len(self._messages), np.uint32)
-        """Of each node's message, or 0 if it has none."""
+        """Of each node's message, or 0 if it has none. The last row receives unused messages."""
         capacity = get_capacity(word_count + 1 + PARTNER_WORD_COUNT)
-        self._partner_records = builder.create_partner_table(capacity)
-        if capacity:
-            self._builder = builder.with_partner_table(self._partner_records)
+        self._partner_records = allocate_records(capacity, PARTNER_WORD_COUNT)
+        self.advance_graph(predictor, None)
 
-    def advance_graph(self, predictor: Predictor, changed_nodes: UInt32Array) -> bool:
-        """Continue with `predictor`, or return False if its graph needs a new table.
+    @property
+    def keeps_messages(self) -> bool:
+        return len(self._messages) > 0
 
-        It must have the same epoch, and a graph that keeps the node indices of the present one.
-        `changed_nodes` are the new nodes, and those with other transfers, features or labels.
+    def advance_graph(self, predictor: Predictor, changed_nodes: UInt32Array | None) -> bool:
+        """Continue with `predictor` of the same model, or return False if it needs a larger table.
+
+        `changed_nodes` are the new nodes, and those with other transfers, features or labels. None
+        discards every message, which another epoch or other node indices require.
         """
-        if predictor.builder.graph.node_count > len(self._messages) > 0:
+        if predictor.builder.graph.node_count >= len(self._messages) > 0:
             return False
         self.predictor, self._builder = predictor, predictor.builder
+        self._weights = create_weights(predictor.network)
         self.revision += 1
-        if len(self._messages):
-            self._revisions[changed_nodes] = 0
-            self._describe_nodes(changed_nodes)
+        if self.keeps_messages:
+            self._reset_nodes(changed_nodes)
+        if len(self._partner_records):
+            self._builder = self._builder.with_partner_table(self._partner_records)
         return True
 
     def predict_probabilities(self, rows: AccountRows, min_revision: int = 0) -> Float32Array:
@@ -87,65 +96,83 @@ class MessageTable:
         By default it is too if that takes little work. Otherwise a partner's message may lack the
         changes of that partner's own partners.
         """
-        if len(self._messages) == 0 or len(rows) == 0:
+        if not self.keeps_messages or len(rows) == 0:
             return self.predictor.predict_probabilities(rows)
-        builder, nodes = self._builder, self._builder.graph.account_nodes[rows]
+        nodes, required = self._builder.graph.account_nodes[rows], min_revision or self.revision
         chunks = run_in_parallel(
-            lambda start, stop: self._encode_nodes(nodes[start:stop], are_targets=True),
+            lambda start, stop: self._encode_nodes(nodes[start:stop], required, are_targets=True),
             len(nodes),
-            chunk_size=get_chunk_size(builder, len(nodes)),
+            chunk_size=self._get_chunk_size(len(nodes)),
         )
-        outdated = self._find_outdated_partners(chunks, min_revision or self.revision)
+        outdated = self._find_outdated_partners(chunks, required)
         if min_revision == 0 and len(outdated) > _MAX_REFRESHED_NODE_COUNT:
             outdated = outdated[self._revisions[outdated] == 0]
 
         def encode_partners(start: int, stop: int) -> None:
-            self._encode_nodes(outdated[start:stop], are_targets=False)
+            self._encode_nodes(outdated[start:stop], required, are_targets=False)
 
         run_in_parallel(
-            encode_partners, len(outdated), chunk_size=get_chunk_size(builder, len(outdated))
+            encode_partners, len(outdated), chunk_size=self._get_chunk_size(len(outdated))
         )
         logits = run_in_parallel(
             lambda index, _: self._compute_logits(chunks[index]), len(chunks), chunk_size=1
         )
         return self.predictor.convert_logits(np.concatenate(logits), rows)
 
-    def _describe_nodes(self, nodes: UInt32Array) -> None:
-        """Update the partner records of `nodes`, and let the builder read all of them."""
-        if len(self._partner_records) == 0:
-            return
+    def _get_chunk_size(self, node_count: int) -> int:
+        # Nested calls run on one thread, where small chunks would only hand over the GIL.
+        return get_chunk_size(self._builder, sys.maxsize if is_parallel() else node_count)
 
-        def write_records(start: int, stop: int) -> None:
-            records = np.empty((stop - start, PARTNER_WORD_COUNT), np.uint32)
-            describe_partners(self._builder.tables, nodes[start:stop], records)
-            self._partner_records[nodes[start:stop]] = records
+    def _reset_nodes(self, nodes: UInt32Array | None) -> None:
+        """Discard the messages of `nodes`, by default of all, and update their partner records."""
+        tables, records = self._builder.tables, self._partner_records
 
-        run_in_parallel(write_records, len(nodes), chunk_size=1 << 14)
-        self._builder = self._builder.with_partner_table(self._partner_records)
+        def reset_chunk(start: int, stop: int) -> None:
+            if nodes is None:
+                self._revisions[start:stop] = 0
+                chunk = np.arange(start, min(stop, len(records)), dtype=np.uint32)
+                describe_partners(tables, chunk, records[start:stop])
+                return
+            self._revisions[chunk := nodes[start:stop]] = 0
+            if len(records):
+                described = np.empty((len(chunk), PARTNER_WORD_COUNT), np.uint32)
+                describe_partners(tables, chunk, described)
+                records[chunk] = described
+
+        count = self._builder.graph.node_count if nodes is None else len(nodes)
+        run_in_parallel(reset_chunk, count, chunk_size=1 << 15)
 
     def _find_outdated_partners(self, chunks: list[_Targets], min_revision: int) -> UInt32Array:
         def filter_partners(index: int, _: int) -> UInt32Array:
-            partners = chunks[index].sample.partners
-            return sort_distinct(partners.compress(self._revisions.take(partners) < min_revision))
+            return _select_outdated(chunks[index].sample.partners, self._revisions, min_revision)
 
-        return sort_distinct(*run_in_parallel(filter_partners, len(chunks), chunk_size=1))
+        outdated = run_in_parallel(filter_partners, len(chunks), chunk_size=1)
+        if len(chunks) == 1:
+            return sort_distinct(*outdated)
+        return list_distinct_nodes(outdated, len(self._revisions))
 
     @torch.inference_mode()
-    def _encode_nodes(self, nodes: UInt32Array, *, are_targets: bool) -> _Targets:
-        """Store the messages of `nodes`. The result has state records only if `are_targets`."""
+    def _encode_nodes(
+        self, nodes: UInt32Array, min_revision: int, *, are_targets: bool
+    ) -> _Targets:
+        """Store the messages of those `nodes` that have none of `min_revision` or later.
+
+        Another thread may be reading the others. The result has state records if `are_targets`.
+        """
         builder, count = self._builder, len(nodes) * are_targets
-        sample = builder.sample_stored_transfers(nodes)
+        sample, spare_index = builder.sample_stored_transfers(nodes), len(self._revisions) - 1
+        indices = np.where(self._revisions.take(nodes) < min_revision, nodes, spare_index)
         if self._weights:
             records = np.empty((count, STATE_WORD_COUNT), np.uint32)
             encode_nodes(
-                builder.tables, self._weights, nodes, sample, self._messages, nodes, records
+                builder.tables, self._weights, nodes, sample, self._messages, indices, records
             )
         else:
             inputs, label_sets = builder.build_sampled_inputs(nodes, sample)
             states = self.predictor.network.encode(torch.from_numpy(inputs)).contiguous().numpy()
-            self._messages[nodes] = compress_states(states, self._source_size, label_sets)
+            self._messages[indices] = compress_states(states, self._source_size, label_sets)
             records = compress_states(states[:count], self._state_size)
-        self._revisions[nodes] = self.revision
+        self._revisions[indices] = self.revision
         return _Targets(nodes, sample, records)
 
     @torch.inference_mode()
@@ -162,3 +189,14 @@ class MessageTable:
         block = self._builder.build_block(nodes, sample, edges, np.arange(len(sources)), labels)
         states = read_states(records, np.arange(len(nodes), dtype=np.uint32), self._state_size, 0)
         return network.classify(network.propagate(0, sources, states, block)).numpy()
+
+
+@compile_kernel
+def _select_outdated(nodes: UInt32Array, revisions: UInt32Array, min_revision: int) -> UInt32Array:
+    """Return those of `nodes` whose revision is below `min_revision`."""
+    outdated, count = np.empty(len(nodes), np.uint32), 0
+    for index, node in enumerate(nodes):
+        prefetch(revisions, nodes[min(index + PREFETCH_DISTANCE, len(nodes) - 1)])
+        outdated[count] = node
+        count += revisions[node] < min_revision
+    return outdated[:count]

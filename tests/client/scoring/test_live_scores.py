@@ -1,7 +1,11 @@
 import threading
 
+import pytest
+
+from fedspectra.client.derived_data import DerivedStores
 from fedspectra.client.model_cache import load_model_version
-from fedspectra.signature.stream.store import StreamStore
+from fedspectra.client.scoring import publisher
+from fedspectra.learning.epoch import Epoch
 from tests.support.client.scoring.live_scores import (
     wait_for_scores,
 )
@@ -31,20 +35,19 @@ async def test_parts_are_scored_between_rounds_and_after_a_restart_without_a_coo
     await run_rounds(run_second_client, second)
 
 
-async def test_scores_do_not_wait_for_the_signature(files, create_client, run_rounds, monkeypatch):
-    client, release, record_snapshot = (
-        create_client(),
-        threading.Event(),
-        StreamStore.record_snapshot,
-    )
+@pytest.mark.parametrize("step", ["record_examples", "record_snapshot"])
+async def test_scores_do_not_wait_for_the_examples_or_the_signature(
+    files, create_client, run_rounds, monkeypatch, step
+):
+    client, release, run_step = create_client(), threading.Event(), getattr(DerivedStores, step)
+    monkeypatch.setattr(publisher, "_MAX_OFFER_SECONDS", None)
+    monkeypatch.setattr(Epoch, "is_valid_for", lambda *_: True)  # A new one needs the examples.
 
     async def script(run_round):
         await run_round(files.create_version(4))
         await wait_for_scores(client, files, 4)
         earlier = read_latest_scores(client.config.scores_directory)
-        monkeypatch.setattr(
-            StreamStore, "record_snapshot", lambda *each: release.wait() and record_snapshot(*each)
-        )
+        monkeypatch.setattr(DerivedStores, step, lambda *each: release.wait() and run_step(*each))
         files.append_part()
         try:
             await wait_until(lambda: not has_scores(client.config.scores_directory, earlier))

@@ -1,4 +1,5 @@
 import itertools
+import threading
 import time
 from dataclasses import replace
 from unittest.mock import Mock
@@ -7,8 +8,12 @@ import numpy as np
 import polars as pl
 import pytest
 
+from fedspectra.client.derived_data import DerivedStores
 from fedspectra.client.scoring import publisher
+from fedspectra.client.scoring.epochs import EpochStore
 from fedspectra.graph.transfers import Overlay
+from fedspectra.kernels import threads
+from fedspectra.learning.messages import MessageTable
 from fedspectra.protocol.errors import StorageError
 from fedspectra.repair import Repair
 from tests.support.client.scoring.published import has_scores, read_latest_scores
@@ -96,6 +101,69 @@ def test_pass_finishes_in_time_while_changes_occupy_the_scorer(bank, monkeypatch
         scored_ids.update(pl.concat(bank.publish_once())["account_id"])
 
     assert len(scored_ids) == ACCOUNT_COUNT
+
+
+def test_pass_yields_to_a_part_after_one_batch_and_then_continues(bank, monkeypatch):
+    monkeypatch.setattr(publisher, "_MAX_PASS_DELAY", 3600)
+    predict_probabilities = MessageTable.predict_probabilities
+
+    def announce_part(*arguments):
+        bank.publisher.is_part_expected = True
+        return predict_probabilities(*arguments)
+
+    bank.model_version = replace(bank.model_version, version=2)
+    with monkeypatch.context() as patch:
+        patch.setattr(threads, "_thread_count", 1)
+        patch.setattr(MessageTable, "predict_probabilities", announce_part)
+        (scores,) = bank.publish_once()
+
+    assert 0 < len(scores) < 80 and not bank.publisher.is_due(bank.model_version)
+    bank.publisher.is_part_expected = False
+    bank.publish_until_idle()
+    assert has_scores(bank.output_directory, bank.predict_scores())
+
+
+def score_offers(bank, monkeypatch):
+    """Take a step of the publisher during each ingest, and return the list of its files."""
+    files = []
+
+    def take_step(event, timeout):
+        files.extend(bank.publish_once())
+
+    bank.publisher.accept_offers()
+    event_type = type("StepEvent", (threading.Event,), {"wait": take_step})
+    monkeypatch.setattr(publisher, "threading", Mock(Event=event_type))
+    return files
+
+
+def test_offered_part_is_scored_once_and_follows_a_new_version_if_its_ingest_fails(
+    bank, monkeypatch
+):
+    files = score_offers(bank, monkeypatch)
+    with monkeypatch.context() as patch, pytest.raises(OSError):
+        patch.setattr(DerivedStores, "record_examples", Mock(side_effect=OSError))
+        bank.deliver_transfer(5, 9)
+
+    assert sorted(files[0]["account_id"]) == [5, 9]
+    assert all(len(scores) > 2 for scores in bank.publish_once())
+    bank.model_version = replace(bank.model_version, version=2)
+    bank.publish_until_idle()
+    assert set(read_latest_scores(bank.output_directory)["model_version"]) == {2}
+    bank.graphs.ingest_snapshot(bank.source, bank.model_version)
+    bank.publish_until_idle()
+    assert has_scores(bank.output_directory, bank.predict_scores())
+
+
+@pytest.mark.parametrize("cause", ["doubled_transfers", "erasure"])
+def test_offered_part_is_not_scored_under_an_epoch_that_has_ended(bank, monkeypatch, cause):
+    files = score_offers(bank, monkeypatch)
+    if cause == "erasure":
+        EpochStore(bank.directory / "state").erase_epochs()
+    bank.deliver_part("transfers", bank.transfers[: 1 if cause == "erasure" else None])
+
+    assert all(len(scores) > 2 for scores in files) if cause == "erasure" else not files
+    bank.publish_until_idle()
+    assert has_scores(bank.output_directory, bank.predict_scores())
 
 
 def test_first_text_id_does_not_break_the_query(bank):

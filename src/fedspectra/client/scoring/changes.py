@@ -50,15 +50,18 @@ class ChangeTracker:
         """
         pending = graph.find_nodes(self._pending_keys)
         nodes = pending[pending >= 0].astype(np.uint32)
-        if self._graph is not None:
-            nodes = sort_distinct(nodes, find_changed_nodes(graph, self._graph))
+        if self._graph is not None and self._graph is not graph:
+            nodes = np.append(nodes, find_changed_nodes(graph, self._graph))
+        nodes = sort_distinct(nodes)
         self._graph, self._pending_keys = graph, graph.node_keys[nodes]
         return nodes
 
-    def record_publication(self) -> None:
-        """Record that the scores of the last result of `find_changed_nodes` are published."""
+    def record_publication(self, pending_nodes: UInt32Array) -> None:
+        """Record that of the last result of `find_changed_nodes`, only `pending_nodes` remain."""
         assert self._graph is not None
-        digests = tuple(part.digest for part in self._graph.transfer_parts)
-        if digests != self._digests:
-            write_atomically(self._path, msgspec.json.encode(_Record(part_digests=digests)))
-        self._digests, self._pending_keys = digests, self._pending_keys[:0]
+        if len(pending_nodes) == 0:
+            digests = tuple(part.digest for part in self._graph.transfer_parts)
+            if digests != self._digests:
+                write_atomically(self._path, msgspec.json.encode(_Record(part_digests=digests)))
+            self._digests = digests
+        self._pending_keys = self._graph.node_keys[pending_nodes]

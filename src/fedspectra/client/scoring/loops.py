@@ -58,6 +58,7 @@ class ScoringLoops:
     async def publish_scores(self, publisher: ScorePublisher) -> NoReturn:
         """Keep the live scores current. Until the first selection, the stored one applies."""
         self._model_version = self._model_version or self._gate.load_serving_version()
+        publisher.accept_offers()
         while True:
             if self._model_version and publisher.is_due(self._model_version):
                 publish_scores = partial(publisher.publish_scores, self._model_version)

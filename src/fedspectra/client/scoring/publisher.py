@@ -2,35 +2,37 @@
 
 import logging
 import operator
+import threading
 import time
 from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
+from typing import NamedTuple
 
 import numpy as np
-import polars as pl
 
-from fedspectra.arrays import UInt32Array
 from fedspectra.client.scored_graphs import ScoredGraphs
 from fedspectra.client.scoring.changes import ChangeTracker
 from fedspectra.client.scoring.directory import SHARD_COUNT, ScoreDirectory
 from fedspectra.client.scoring.epochs import EpochStore
 from fedspectra.client.scoring.scorer import IncrementalScorer
 from fedspectra.client.scoring.shards import list_shard_batches
+from fedspectra.graph.index.node_set import list_distinct_nodes
 from fedspectra.graph.version import Graph
-from fedspectra.kernels.threads import use_background_pool
+from fedspectra.kernels.threads import use_background_pool, use_reserved_pool
+from fedspectra.learning.epoch import Epoch
 from fedspectra.learning.examples import Examples
-from fedspectra.learning.inputs.sampling import sort_distinct
 from fedspectra.protocol.update import ModelVersion
 
 logger = logging.getLogger(__name__)
 
-_MAX_FILE_ROW_COUNT = 1 << 18
-_BATCH_SIZE = 1 << 15
-"""Accounts that a pass scores between two checks for a new snapshot."""
-_BATCHES_PER_FILE = 16
-_MAX_PASS_DELAY = 2.0
-"""Seconds that a pass waits for the ingest of a part, and the most that a part waits for a pass."""
+_FILE_ROW_COUNT = 1 << 18
+_PASS_FILE_ROW_COUNT = 1 << 19
+_MAX_OFFER_SECONDS = 1.0
+"""The longest that an ingest waits for the scores of its new rows."""
+_MAX_PASS_DELAY = 5.0
+"""A pass that has waited this many seconds runs for `_MIN_PASS_SHARE` of them without yielding."""
+_MIN_PASS_SHARE = 0.2
 _MIN_PASS_INTERVAL = 1.0
 _PASS_INTERVAL_FACTOR = 2
 """Between two passes under one epoch, the scorer is idle for this multiple of a pass's time."""
@@ -47,6 +49,13 @@ class _Pass:
     busy_seconds: float = 0.0
 
 
+class _Offer(NamedTuple):
+    """A graph whose ingest waits until `is_done`."""
+
+    graph: Graph
+    is_done: threading.Event
+
+
 class ScorePublisher:
     """Scores changed accounts at once, and all accounts in a pass after each epoch or change.
 
@@ -60,7 +69,9 @@ class ScorePublisher:
         self._epochs, self._scorer = EpochStore(state_directory), IncrementalScorer(state_directory)
         # The previous process may have scored a snapshot that it had not made current yet.
         latest = graphs.store.get_latest()
-        self._first_store, self._min_snapshot = graphs.store, latest.snapshot if latest else 0
+        self._min_snapshot = graphs.store, latest.snapshot if latest else 0
+        self._offer: _Offer | None = None
+        self._pending_nodes = np.empty(0, np.uint32)
         self._inputs: tuple[Graph, Examples | None] | None = None
         self._model_version: ModelVersion | None = None
         self._epochs_revision: object = None
@@ -72,36 +83,70 @@ class ScorePublisher:
     def _directory(self) -> ScoreDirectory:
         return ScoreDirectory(self._output_directory)
 
+    def accept_offers(self) -> None:
+        """Make ingests call `offer_graph`. Another thread must then call `publish_scores`."""
+        self._graphs.offer_graph = self.offer_graph
+
+    def offer_graph(self, graph: Graph) -> None:
+        """Wait briefly while the thread of `publish_scores` scores the rows that `graph` appends.
+
+        An ingest calls it before its other work, which would compete for the cores and the GIL.
+        """
+        if self._model_version:
+            self._offer = offer = _Offer(graph, threading.Event())
+            offer.is_done.wait(_MAX_OFFER_SECONDS)
+            self._offer = None
+
     def is_due(self, model_version: ModelVersion) -> bool:
         """Return whether `publish_scores` has work to do now."""
-        graph, _ = self._graphs.get_newest() or (None, None)
-        # A rebuilt store numbers its snapshots from 1.
-        min_snapshot = self._min_snapshot if self._graphs.store is self._first_store else 0
-        if graph is None or graph.is_outdated or graph.snapshot < min_snapshot:
-            return False
-        return self._is_outdated(model_version) or self._is_pass_due()
+        if self._has_offer() or self._is_outdated(model_version):
+            return True
+        return bool(self._model_version) and (len(self._pending_nodes) > 0 or self._is_pass_due())
 
     def publish_scores(self, model_version: ModelVersion) -> None:
         """Publish the scores of the latest changes, then the next files of a pass if one is due."""
-        if self._is_outdated(model_version):
-            self._publish_changes(model_version)
-        if self._is_pass_due():
+        try:
+            with use_reserved_pool():
+                if (offer := self._offer) and not offer.is_done.is_set():
+                    self._publish_offer(*offer)
+                if self._is_outdated(model_version):
+                    self._load_inputs(model_version)
+                if len(self._pending_nodes) and self._model_version:
+                    self._publish_pending_nodes(_FILE_ROW_COUNT)
+        except BaseException:
+            self._model_version = None  # The next call starts from `_load_inputs`.
+            raise
+        if self._model_version and self._is_pass_due():
             if self._pass.remaining_shard_count == 0:
                 self._start_pass()
             with use_background_pool():
                 self._advance_pass()
 
+    def _has_offer(self) -> bool:
+        return (offer := self._offer) is not None and not offer.is_done.is_set()
+
+    def _get_inputs(self) -> tuple[Graph, Examples | None] | None:
+        """Return the newest graph with its examples, unless a later one may have been scored."""
+        newest, (store, snapshot) = self._graphs.get_newest(), self._min_snapshot
+        if newest is None or newest[0].is_outdated:
+            return None
+        # A rebuilt store numbers its snapshots from 1.
+        return None if self._graphs.store is store and newest[0].snapshot < snapshot else newest
+
     def _is_outdated(self, model_version: ModelVersion) -> bool:
-        if self._model_version is not model_version or self._has_new_graph():
-            return True
-        return self._epochs.read_revision() != self._epochs_revision
+        return self._get_inputs() is not None and (
+            self._model_version is not model_version
+            or self._has_new_graph()
+            or self._epochs.read_revision() != self._epochs_revision
+        )
 
     def _has_new_graph(self) -> bool:
-        newest = self._graphs.get_newest()
-        return not (newest and self._inputs and all(map(operator.is_, newest, self._inputs)))
+        newest = self._get_inputs()
+        return bool(newest and not (self._inputs and all(map(operator.is_, newest, self._inputs))))
 
     def _has_urgent_work(self) -> bool:
-        return self.is_part_expected or self._has_new_graph()
+        is_waiting = self.is_part_expected or self._has_offer() or len(self._pending_nodes) > 0
+        return is_waiting or self._has_new_graph()
 
     def _is_pass_due(self) -> bool:
         delay = _MAX_PASS_DELAY if self._has_urgent_work() else 0.0
@@ -111,46 +156,64 @@ class ScorePublisher:
             delay += max(_MIN_PASS_INTERVAL, _PASS_INTERVAL_FACTOR * self._pass.busy_seconds)
         return time.monotonic() >= self._pass.paused_at + delay
 
-    def _publish_changes(self, model_version: ModelVersion) -> None:
-        self._model_version = None  # After a failure, everything here is repeated.
-        self._inputs, self._epochs_revision = (
-            self._graphs.get_newest(),
-            self._epochs.read_revision(),
-        )
+    def _publish_offer(self, graph: Graph, is_done: threading.Event) -> None:
+        """Score the offered graph under the present epoch. A new one would need its examples."""
         assert self._inputs is not None
-        graph, examples = self._inputs
-        epoch = self._epochs.get_epoch(graph, examples, model_version)
+        earlier, examples = self._inputs
+        try:
+            if (
+                self._model_version
+                and graph.count_shared_rows(earlier)
+                and self._epochs.read_revision() == self._epochs_revision
+                and self._scorer.epoch.is_valid_for(graph)
+            ):
+                self._min_snapshot = self._graphs.store, graph.snapshot
+                self._advance_graph(graph, examples, self._scorer.epoch)
+        finally:
+            self.is_part_expected = False
+            is_done.set()
+
+    def _load_inputs(self, model_version: ModelVersion) -> None:
+        self._inputs, self._epochs_revision = self._get_inputs(), self._epochs.read_revision()
+        assert self._inputs is not None
+        self._advance_graph(*self._inputs, self._epochs.get_epoch(*self._inputs, model_version))
+        self._model_version = model_version
+
+    def _advance_graph(self, graph: Graph, examples: Examples | None, epoch: Epoch) -> None:
+        """Publish the accounts of the appended rows. The other changed ones become pending."""
         nodes = self._changes.find_changed_nodes(graph)
         if not self._scorer.advance_graph(graph, examples, epoch, nodes):
             self._start_pass()
-        # The accounts of new transfers must not wait for those of expired ones.
         appended = graph.slice_transfers(
             graph.new_row_start or graph.row_count, graph.row_count, ()
         )
-        is_appended = np.isin(nodes, sort_distinct(appended.src, appended.dst), assume_unique=True)
-        self._publish_nodes(graph, nodes[is_appended])
-        self._publish_nodes(graph, nodes[~is_appended])
-        self._changes.record_publication()
-        self._model_version = model_version
+        endpoints = list_distinct_nodes((appended.src, appended.dst), graph.node_count)
+        is_appended = np.isin(nodes, endpoints, assume_unique=True, kind="sort")
+        self._pending_nodes = np.concatenate((nodes[is_appended], nodes[~is_appended]))
+        self._publish_pending_nodes(int(is_appended.sum()))
 
-    def _publish_nodes(self, graph: Graph, nodes: UInt32Array) -> None:
-        rows = graph.account_rows[nodes].astype(np.int64)
+    def _publish_pending_nodes(self, count: int) -> None:
+        """Publish the accounts among the first `count` pending nodes."""
+        graph = self._scorer.graph
+        rows = graph.account_rows[self._pending_nodes[:count]].astype(np.int64)
         rows = rows[rows >= 0]
-        for start in range(0, len(rows), _MAX_FILE_ROW_COUNT):
-            scores = self._scorer.score_rows(rows[start : start + _MAX_FILE_ROW_COUNT])
+        for start in range(0, len(rows), _FILE_ROW_COUNT):
+            scores = self._scorer.score_rows(rows[start : start + _FILE_ROW_COUNT])
             self._directory.publish_scores(scores)
             logger.info("Published %d scores of snapshot %d", len(scores), graph.snapshot)
+        self._pending_nodes = self._pending_nodes[count:]
+        self._changes.record_publication(self._pending_nodes)
 
     def _start_pass(self) -> None:
-        self._pass = _Pass(self._scorer.revision, time.monotonic())
+        """Replace the pass. If it was unfinished, its waiting time counts for the new one."""
+        paused_at = self._pass.paused_at if self._pass.remaining_shard_count else time.monotonic()
+        self._pass = _Pass(self._scorer.revision, paused_at)
 
     def _advance_pass(self) -> None:
-        """Publish one or more files. The pass does not yield until it has run as long as it waited.
-
-        So a constant stream of parts or versions slows it, but never stops it.
-        """
+        """Publish one or more files. Constant changes slow a pass, but never stop it."""
         current, started_at = self._pass, time.monotonic()
-        yields_at = started_at + min(started_at - current.paused_at, _MAX_PASS_DELAY)
+        is_starved = started_at - current.paused_at >= _MAX_PASS_DELAY
+        yields_at = started_at + is_starved * _MIN_PASS_SHARE * _MAX_PASS_DELAY
         self._publish_shards(yields_at)
         while current.remaining_shard_count and time.monotonic() < yields_at:
             self._publish_shards(yields_at)
@@ -160,15 +223,18 @@ class ScorePublisher:
             logger.info("Published the scores of all accounts in %.1f s", current.busy_seconds)
 
     def _publish_shards(self, yields_at: float) -> None:
-        """Publish the next file of the pass. After `yields_at`, a new part ends it early."""
-        current, start = self._pass, self._directory.position
-        stop, frames, shard_count = start + current.remaining_shard_count, [], 0
-        graph = self._scorer.graph
-        for rows, count in list_shard_batches(graph, start, stop, _BATCH_SIZE, _BATCHES_PER_FILE):
-            frames.append(self._scorer.score_rows(rows, current.revision))
-            shard_count += count
-            if self._has_urgent_work() and time.monotonic() >= yields_at:
-                break
-        self._directory.publish_scores(pl.concat(frames), shard_count)
+        """Publish the next file of the pass. After `yields_at`, urgent work ends it early."""
+        current, scorer, start = self._pass, self._scorer, self._directory.position
+        stop = start + current.remaining_shard_count
+        batches = list_shard_batches(
+            scorer.graph, start, stop, scorer.batch_size, _PASS_FILE_ROW_COUNT
+        )
+        scores, batch_count = scorer.score_batches(
+            [rows for rows, _ in batches],
+            current.revision,
+            lambda: self._has_urgent_work() and time.monotonic() >= yields_at,
+        )
+        shard_count = sum(count for _, count in batches[:batch_count])
+        self._directory.publish_scores(scores, shard_count)
         current.remaining_shard_count -= shard_count
         self._directory.delete_superseded_files(is_forced=current.remaining_shard_count == 0)
