@@ -29,9 +29,20 @@ A payment at 1M accounts encodes 58 nodes, which read 1,500 others. CPU time in 
 A saturated worker needs 0.9 to 1.0 ms in all, and a lightly loaded one 1.5 to 1.7 ms. I had guessed 0.5 ms. The difference
 from the loop was not profiled.
 
+## An exact cache of messages, not adopted
+
+I had guessed that a payment changes the messages of few of those 58 nodes. It changes most: an ordinary partner has the paying account
+in its sample, and so reads its degree. `benchmarks/alternatives/payment-message-cache.patch` applies to 71295b31. It keys a message
+by its node and by the endpoints that its sample has, so a hit is exact. After 40,000 payments at 1M accounts, 9 of 58 messages were hits,
+and a payment in a batch took 450-490 microseconds against 730-780, on a busy machine. The test repeated some payments. That gain does not
+reach the target, costs 88 MB per worker, and shrinks with the bank's size, because each graph version empties the cache.
+
+Kept from that attempt: calling the compiled overload directly, without Numba's search for the types of about 60 arrays. The profile of the
+kernel is flat: describing partners takes 20%, drawing the hubs' samples 16%, and nothing else over 5%.
+
 ## Not tried
 
-- A payment changes the messages of few of those 58 nodes. Keeping the others, as live scores do, would remove most of the second hop.
+- Reading the partners' messages from the running client's table would leave 2 nodes to encode. Replies would then differ from `predict`.
 - An HTTP server with less work per request than aiohttp.
 - With loose ids, `id_format` or `account_bank`, an external counterparty's id still goes through DataFrames.
 

@@ -4,6 +4,8 @@ Payments in one batch must not see each other. So each gets its own copy of the 
 A copy is named by an int64, with the payment's index in the high word and the node in the low one.
 """
 
+from collections.abc import Callable
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
@@ -11,7 +13,7 @@ import torch
 from numpy.typing import NDArray
 
 from fedspectra.arrays import Float32Array, Float64Array, Int64Array, UInt32Array, UInt64Array
-from fedspectra.kernels.compilation import compile_kernel
+from fedspectra.kernels.compilation import compile_kernel, specialize_kernel
 from fedspectra.learning.fused import (
     MESSAGE_SIZE,
     STATE_WORD_COUNT,
@@ -34,6 +36,8 @@ from fedspectra.learning.inputs.sampling import (
 )
 from fedspectra.learning.states import compress_states, read_states
 
+_PAYMENT_TYPES = np.uint32, np.uint64, np.float32, np.float64
+
 
 class Payments(NamedTuple):
     """Transfers that are not stored. `nodes` and `keys` are [payment, (src, dst)]."""
@@ -52,6 +56,7 @@ class PaymentPredictor:
         self.predictor = predictor
         self.weights = create_weights(predictor.network)
         """None selects PyTorch, which a custom network needs."""
+        self._apply_weights: Callable[..., Float32Array] | None = None
 
     def predict_probabilities(
         self, payments: Payments, payment_indices: Int64Array, rows: Int64Array
@@ -68,10 +73,16 @@ class PaymentPredictor:
             payments = payments._replace(timestamps=np.full_like(payments.timestamps, np.nan))
         if self.weights is None:
             logits = _apply_network(self.predictor, payments, payment_indices, rows)
-        else:
-            tables, nodes = (builder.tables, builder.sampler.tables), graph.account_nodes[rows]
-            logits = _apply_weights(*tables, self.weights, payments, payment_indices, nodes)
-        return self.predictor.convert_logits(logits, rows)
+            return self.predictor.convert_logits(logits, rows)
+        arguments = (
+            *(builder.tables, builder.sampler.tables, self.weights),
+            Payments._make(map(partial(np.array, order="C"), payments, _PAYMENT_TYPES)),
+            np.array(payment_indices, np.int64),
+            graph.account_nodes[rows],
+        )
+        # Numba takes 0.15 ms to find the types of the tables, which never change.
+        self._apply_weights = self._apply_weights or specialize_kernel(_apply_weights, arguments)
+        return self.predictor.convert_logits(self._apply_weights(*arguments), rows)
 
 
 @compile_kernel

@@ -45,7 +45,6 @@ logger = logging.getLogger(__name__)
 _POLL_INTERVAL = 0.1
 _RETRY_DELAY = 1.0
 _BACKLOG = 1024
-_LATENCY_BUCKETS = (0.001, 0.0025, 0.005, 0.01, 0.025, 0.1, 0.5, 2.5)
 _ERROR_STATUSES: dict[type[Exception], HTTPStatus] = {
     UnknownAccountError: HTTPStatus.NOT_FOUND,
     InputError: HTTPStatus.BAD_REQUEST,

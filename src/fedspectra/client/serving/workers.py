@@ -26,7 +26,7 @@ from fedspectra.system.event_loop import run_event_loop
 
 logger = logging.getLogger(__name__)
 
-_MAX_DEFAULT_WORKER_COUNT = 4
+_MAX_DEFAULT_WORKER_COUNT = 6
 _RESTART_DELAY = 1.0
 _GIL_SWITCH_INTERVAL = 0.0002
 """With Python's 5 ms, a thread that loads a new state delays each system call of a request."""
@@ -48,7 +48,7 @@ async def run_workers(
 
     This process also runs `serve_commands`, once it has a state.
     """
-    default_count = min(max(get_thread_count() // 2, 1), _MAX_DEFAULT_WORKER_COUNT)
+    default_count = min(max(3 * get_thread_count() // 4, 1), _MAX_DEFAULT_WORKER_COUNT)
     worker_count = (config.serving.workers if config.serving else None) or default_count
     server = ScoreServer(config, metrics := SharedMetrics(worker_count))
     arguments = _WorkerArguments(config, metrics, server.token, initialize_process)
