@@ -24,10 +24,11 @@ _STAGES = {
     "epoch": "client.scoring.epochs.fit_epoch",
     "changed_nodes": "client.scoring.changes.find_changed_nodes",
     "epoch_check": "learning.epoch.Epoch.is_valid_for",
-    "message_reset": "client.scoring.scorer.IncrementalScorer.advance_graph",
+    "message_reset": "client.scoring.incremental.IncrementalScorer.advance_graph",
     "part_inference": "client.scoring.publisher.ScorePublisher._publish_pending_nodes",
+    "epoch_preparation": "client.scoring.incremental.IncrementalScorer.prepare_epoch",
     "pass_selection": "client.scoring.publisher.list_shard_batches",
-    "pass_inference": "client.scoring.scorer.IncrementalScorer.score_batches",
+    "pass_inference": "client.scoring.incremental.IncrementalScorer.score_batches",
     "score_file": "client.scoring.directory.ScoreDirectory.publish_scores",
 }
 

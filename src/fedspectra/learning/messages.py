@@ -1,6 +1,7 @@
 """Inference that keeps each node's first-hop message between calls, and between snapshots."""
 
 import sys
+from collections.abc import Callable
 from typing import NamedTuple
 
 import numpy as np
@@ -23,6 +24,7 @@ from fedspectra.learning.states import allocate_state_records, compress_states, 
 
 BATCH_SIZE = 4096
 """The accounts that one thread scores in about 20 ms, if their partners have messages."""
+_FILLED_BATCH_COUNT = 512
 _SPARE_NODE_SHARE = 1 / 8
 """Room for new nodes. It takes no memory until they arrive."""
 _MAX_REFRESHED_NODE_COUNT = 1 << 15
@@ -48,8 +50,10 @@ class MessageTable:
     """
 
     def __init__(self, predictor: Predictor) -> None:
-        self.revision, builder = 0, predictor.builder
+        self.predictor, self.revision = predictor, 1
+        self._builder = builder = predictor.builder
         graph, network = builder.graph, predictor.network
+        self._weights = create_weights(network)
         self._state_size = network.encode(torch.zeros(1, builder.shape.node_input_size)).shape[1]
         self._source_size = min(network.source_size or self._state_size, self._state_size)
         self._tag_count = get_evidence_size(builder.shape.class_count)
@@ -64,29 +68,64 @@ class MessageTable:
         self._revisions = np.zeros(len(self._messages), np.uint32)
         """Of each node's message, or 0 if it has none. The last row receives unused messages."""
         capacity = get_capacity(word_count + 1 + PARTNER_WORD_COUNT)
-        self._partner_records = allocate_records(capacity, PARTNER_WORD_COUNT)
-        self.advance_graph(predictor, None)
+        self._partner_records = builder.create_partner_table(capacity)
+        if capacity:
+            self._builder = builder.with_partner_table(self._partner_records)
+        self._filled_count = 0
 
     @property
     def keeps_messages(self) -> bool:
         return len(self._messages) > 0
 
-    def advance_graph(self, predictor: Predictor, changed_nodes: UInt32Array | None) -> bool:
-        """Continue with `predictor` of the same model, or return False if it needs a larger table.
+    def has_room_for_successor(self) -> bool:
+        """Return whether another table fits beside this one after `free_partner_records`."""
+        graph, word_count = self._builder.graph, 2 * (self._messages.shape[1] + 1)
+        byte_count = _WORD_SIZE * (word_count + PARTNER_WORD_COUNT) * graph.node_count
+        return self.keeps_messages and graph.has_spare_memory(byte_count)
 
-        `changed_nodes` are the new nodes, and those with other transfers, features or labels. None
-        discards every message, which another epoch or other node indices require.
+    def free_partner_records(self) -> None:
+        """Free half of the table's memory. Encoding then takes longer, with the same result."""
+        self._partner_records, self._builder = (
+            self._partner_records[:0].copy(),
+            self.predictor.builder,
+        )
+
+    def advance_graph(self, predictor: Predictor, changed_nodes: UInt32Array) -> bool:
+        """Continue with `predictor`, or return False if its graph needs a new table.
+
+        It must have the same epoch, and a graph that keeps the node indices of the present one.
+        `changed_nodes` are the new nodes, and those with other transfers, features or labels.
         """
         if predictor.builder.graph.node_count >= len(self._messages) > 0:
             return False
         self.predictor, self._builder = predictor, predictor.builder
-        self._weights = create_weights(predictor.network)
         self.revision += 1
         if self.keeps_messages:
-            self._reset_nodes(changed_nodes)
-        if len(self._partner_records):
-            self._builder = self._builder.with_partner_table(self._partner_records)
+            self._revisions[changed_nodes] = 0
+            self._describe_nodes(changed_nodes)
         return True
+
+    def fill_messages(self, is_interrupted: Callable[[], bool]) -> bool:
+        """Encode the next nodes that have no message, and return whether none remains.
+
+        It visits the nodes in ascending order, which reads the index and the features sequentially.
+        Each call encodes at least one chunk, and no further one once `is_interrupted`.
+        """
+        first, node_count = self._filled_count, self._builder.graph.node_count
+
+        def fill_chunk(start: int, stop: int) -> int | None:
+            if start and is_interrupted():
+                return start
+            nodes = (
+                first + start + np.flatnonzero(self._revisions[first + start : first + stop] == 0)
+            )
+            self._encode_nodes(nodes.astype(np.uint32), 1, are_targets=False)
+            return None
+
+        count = min(node_count - first, _FILLED_BATCH_COUNT * BATCH_SIZE)
+        skipped = run_in_parallel(fill_chunk, count, chunk_size=BATCH_SIZE)
+        self._filled_count += min(filter(None, skipped), default=count)
+        return self._filled_count == node_count
 
     def predict_probabilities(self, rows: AccountRows, min_revision: int = 0) -> Float32Array:
         """Return the [row, class] probabilities of the distinct account `rows`.
@@ -123,24 +162,18 @@ class MessageTable:
         # Nested calls run on one thread, where small chunks would only hand over the GIL.
         return get_chunk_size(self._builder, sys.maxsize if is_parallel() else node_count)
 
-    def _reset_nodes(self, nodes: UInt32Array | None) -> None:
-        """Discard the messages of `nodes`, by default of all, and update their partner records."""
-        tables, records = self._builder.tables, self._partner_records
+    def _describe_nodes(self, nodes: UInt32Array) -> None:
+        """Update the partner records of `nodes`, and let the builder read all of them."""
+        if len(self._partner_records) == 0:
+            return
 
-        def reset_chunk(start: int, stop: int) -> None:
-            if nodes is None:
-                self._revisions[start:stop] = 0
-                chunk = np.arange(start, min(stop, len(records)), dtype=np.uint32)
-                describe_partners(tables, chunk, records[start:stop])
-                return
-            self._revisions[chunk := nodes[start:stop]] = 0
-            if len(records):
-                described = np.empty((len(chunk), PARTNER_WORD_COUNT), np.uint32)
-                describe_partners(tables, chunk, described)
-                records[chunk] = described
+        def write_records(start: int, stop: int) -> None:
+            records = np.empty((stop - start, PARTNER_WORD_COUNT), np.uint32)
+            describe_partners(self._builder.tables, nodes[start:stop], records)
+            self._partner_records[nodes[start:stop]] = records
 
-        count = self._builder.graph.node_count if nodes is None else len(nodes)
-        run_in_parallel(reset_chunk, count, chunk_size=1 << 15)
+        run_in_parallel(write_records, len(nodes), chunk_size=1 << 14)
+        self._builder = self._builder.with_partner_table(self._partner_records)
 
     def _find_outdated_partners(self, chunks: list[_Targets], min_revision: int) -> UInt32Array:
         def filter_partners(index: int, _: int) -> UInt32Array:

@@ -4,6 +4,7 @@ import logging
 import operator
 import threading
 import time
+from collections.abc import Callable
 from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
@@ -15,7 +16,7 @@ from fedspectra.client.scored_graphs import ScoredGraphs
 from fedspectra.client.scoring.changes import ChangeTracker
 from fedspectra.client.scoring.directory import SHARD_COUNT, ScoreDirectory
 from fedspectra.client.scoring.epochs import EpochStore
-from fedspectra.client.scoring.scorer import IncrementalScorer
+from fedspectra.client.scoring.incremental import IncrementalScorer
 from fedspectra.client.scoring.shards import list_shard_batches
 from fedspectra.graph.index.node_set import list_distinct_nodes
 from fedspectra.graph.version import Graph
@@ -66,7 +67,8 @@ class ScorePublisher:
         self._graphs, self._output_directory = graphs, output_directory
         stored_graph = graphs.current.graph if graphs.current else None
         self._changes = ChangeTracker(state_directory, stored_graph)
-        self._epochs, self._scorer = EpochStore(state_directory), IncrementalScorer(state_directory)
+        self._state_directory, self._epochs = state_directory, EpochStore(state_directory)
+        self._current_scorer: IncrementalScorer | None = None
         # The previous process may have scored a snapshot that it had not made current yet.
         latest = graphs.store.get_latest()
         self._min_snapshot = graphs.store, latest.snapshot if latest else 0
@@ -82,6 +84,11 @@ class ScorePublisher:
     @cached_property
     def _directory(self) -> ScoreDirectory:
         return ScoreDirectory(self._output_directory)
+
+    @property
+    def _scorer(self) -> IncrementalScorer:
+        assert self._current_scorer is not None
+        return self._current_scorer
 
     def accept_offers(self) -> None:
         """Make ingests call `offer_graph`. Another thread must then call `publish_scores`."""
@@ -118,7 +125,7 @@ class ScorePublisher:
             raise
         if self._model_version and self._is_pass_due():
             if self._pass.remaining_shard_count == 0:
-                self._start_pass()
+                self._start_pass(self._scorer.revision)
             with use_background_pool():
                 self._advance_pass()
 
@@ -168,22 +175,38 @@ class ScorePublisher:
                 and self._scorer.epoch.is_valid_for(graph)
             ):
                 self._min_snapshot = self._graphs.store, graph.snapshot
-                self._advance_graph(graph, examples, self._scorer.epoch)
+                self._advance_graph(graph, examples, self._scorer.next_epoch or self._scorer.epoch)
         finally:
             self.is_part_expected = False
             is_done.set()
 
     def _load_inputs(self, model_version: ModelVersion) -> None:
-        self._inputs, self._epochs_revision = self._get_inputs(), self._epochs.read_revision()
+        revision, self._epochs_revision = self._epochs_revision, self._epochs.read_revision()
+        self._inputs = self._get_inputs()
         assert self._inputs is not None
-        self._advance_graph(*self._inputs, self._epochs.get_epoch(*self._inputs, model_version))
+        graph, examples = self._inputs
+        epoch = self._epochs.get_epoch(graph, examples, model_version)
+        if self._current_scorer and epoch is not (self._scorer.next_epoch or self._scorer.epoch):
+            # After an erasure, the present epoch must not be used any longer.
+            if revision == self._epochs_revision and self._scorer.schedule_epoch(epoch, graph):
+                self._start_pass(1)
+            else:
+                self._current_scorer = None
+        self._advance_graph(graph, examples, epoch)
         self._model_version = model_version
 
     def _advance_graph(self, graph: Graph, examples: Examples | None, epoch: Epoch) -> None:
-        """Publish the accounts of the appended rows. The other changed ones become pending."""
+        """Publish the accounts of the appended rows. The other changed ones become pending.
+
+        `epoch` applies only if a new scorer is needed.
+        """
         nodes = self._changes.find_changed_nodes(graph)
-        if not self._scorer.advance_graph(graph, examples, epoch, nodes):
-            self._start_pass()
+        scorer, self._current_scorer = self._current_scorer, None  # A failure makes it unusable.
+        if not (scorer and scorer.advance_graph(graph, examples, nodes)):
+            del scorer  # Frees its tables before the next ones are allocated.
+            scorer = IncrementalScorer(graph, examples, epoch, self._state_directory)
+            self._start_pass(1)
+        self._current_scorer = scorer
         appended = graph.slice_transfers(
             graph.new_row_start or graph.row_count, graph.row_count, ()
         )
@@ -204,36 +227,41 @@ class ScorePublisher:
         self._pending_nodes = self._pending_nodes[count:]
         self._changes.record_publication(self._pending_nodes)
 
-    def _start_pass(self) -> None:
+    def _start_pass(self, revision: int) -> None:
         """Replace the pass. If it was unfinished, its waiting time counts for the new one."""
         paused_at = self._pass.paused_at if self._pass.remaining_shard_count else time.monotonic()
-        self._pass = _Pass(self._scorer.revision, paused_at)
+        self._pass = _Pass(revision, paused_at)
 
     def _advance_pass(self) -> None:
-        """Publish one or more files. Constant changes slow a pass, but never stop it."""
+        """Take one or more steps. Constant changes slow a pass, but never stop it."""
         current, started_at = self._pass, time.monotonic()
         is_starved = started_at - current.paused_at >= _MAX_PASS_DELAY
         yields_at = started_at + is_starved * _MIN_PASS_SHARE * _MAX_PASS_DELAY
-        self._publish_shards(yields_at)
-        while current.remaining_shard_count and time.monotonic() < yields_at:
-            self._publish_shards(yields_at)
+
+        def is_interrupted() -> bool:
+            return self._has_urgent_work() and time.monotonic() >= yields_at
+
+        while current.remaining_shard_count:
+            if self._scorer.next_epoch:
+                self._scorer.prepare_epoch(is_interrupted)
+            else:
+                self._publish_shards(is_interrupted)
+            if time.monotonic() >= yields_at:
+                break
         current.paused_at = time.monotonic()
         current.busy_seconds += current.paused_at - started_at
         if current.remaining_shard_count == 0:
             logger.info("Published the scores of all accounts in %.1f s", current.busy_seconds)
 
-    def _publish_shards(self, yields_at: float) -> None:
-        """Publish the next file of the pass. After `yields_at`, urgent work ends it early."""
+    def _publish_shards(self, is_interrupted: Callable[[], bool]) -> None:
+        """Publish the next file of the pass. It ends early if `is_interrupted`."""
         current, scorer, start = self._pass, self._scorer, self._directory.position
         stop = start + current.remaining_shard_count
         batches = list_shard_batches(
             scorer.graph, start, stop, scorer.batch_size, _PASS_FILE_ROW_COUNT
         )
-        scores, batch_count = scorer.score_batches(
-            [rows for rows, _ in batches],
-            current.revision,
-            lambda: self._has_urgent_work() and time.monotonic() >= yields_at,
-        )
+        rows = [each for each, _ in batches]
+        scores, batch_count = scorer.score_batches(rows, current.revision, is_interrupted)
         shard_count = sum(count for _, count in batches[:batch_count])
         self._directory.publish_scores(scores, shard_count)
         current.remaining_shard_count -= shard_count

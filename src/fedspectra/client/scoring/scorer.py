@@ -1,6 +1,6 @@
 """The one definition of an account's score, for `predict`, live scores and `explain`."""
 
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Iterable, Sequence
 from datetime import UTC, datetime
 from pathlib import Path
 
@@ -8,16 +8,13 @@ import numpy as np
 import polars as pl
 from numpy.typing import NDArray
 
-from fedspectra.arrays import Float32Array, UInt32Array, UInt64Array
+from fedspectra.arrays import Float32Array, UInt64Array
 from fedspectra.client.account_keys import compute_requested_keys
 from fedspectra.client.scoring.epochs import EpochStore
-from fedspectra.graph.differences import has_same_node_indices
 from fedspectra.graph.version import Graph
-from fedspectra.kernels.threads import run_in_parallel
 from fedspectra.learning.epoch import Epoch, fit_epoch
 from fedspectra.learning.examples import Examples
 from fedspectra.learning.labels import AccountRows
-from fedspectra.learning.messages import BATCH_SIZE, MessageTable
 from fedspectra.protocol.errors import InputError
 from fedspectra.protocol.update import ModelVersion
 from fedspectra.tables import TableOptions
@@ -57,94 +54,6 @@ class AccountScorer:
             np.arange(self.graph.account_count) if rows is None else rows
         )
         return create_score_frame(self.graph.read_account_ids(rows), probabilities, self.epoch)
-
-
-class IncrementalScorer:
-    """Scores a changing graph, and keeps the nodes' messages for as long as the epoch lasts.
-
-    Call `advance_graph` before any other method. Temporary files go to `state_directory`.
-    """
-
-    def __init__(self, state_directory: Path) -> None:
-        self._state_directory = state_directory
-        self._state: tuple[Epoch, MessageTable] | None = None
-
-    @property
-    def graph(self) -> Graph:
-        """The graph of the last call of `advance_graph`."""
-        assert self._state is not None
-        return self._state[1].predictor.builder.graph
-
-    @property
-    def epoch(self) -> Epoch:
-        """The epoch of the last call of `advance_graph`."""
-        assert self._state is not None
-        return self._state[0]
-
-    @property
-    def revision(self) -> int:
-        """A number that changes with the graph or the epoch, and rises while messages are kept."""
-        return self._state[1].revision if self._state else 0
-
-    @property
-    def batch_size(self) -> int:
-        """The accounts per batch of `score_batches` at which little work is repeated."""
-        return BATCH_SIZE if self._state and self._state[1].keeps_messages else 8 * BATCH_SIZE
-
-    def advance_graph(
-        self, graph: Graph, examples: Examples | None, epoch: Epoch, changed_nodes: UInt32Array
-    ) -> bool:
-        """Continue with `graph` under `epoch`, and return whether the messages were kept.
-
-        `changed_nodes` are at least those in which `graph` differs from that of the previous call.
-        """
-        if self._state and self.epoch is epoch:
-            if graph is self.graph:
-                return True
-            predictor = self._state[1].predictor.with_graph(graph, examples)
-            is_kept = has_same_node_indices(graph, self.graph)
-        else:
-            predictor = epoch.create_predictor(graph, examples, self._state_directory)
-            is_kept = False
-        table = self._state[1] if self._state and self.epoch.model == epoch.model else None
-        self._state = None  # After a failure, the table would be partly updated.
-        if not (
-            table
-            and (is_kept or table.keeps_messages)
-            and table.advance_graph(predictor, changed_nodes if is_kept else None)
-        ):
-            del table  # Frees it before the next one is allocated.
-            table, is_kept = MessageTable(predictor), False
-        self._state = epoch, table
-        return is_kept
-
-    def score_rows(self, rows: AccountRows) -> pl.DataFrame:
-        """Return the `create_score_frame` of the distinct account `rows`."""
-        assert self._state is not None
-        probabilities = self._state[1].predict_probabilities(rows)
-        return create_score_frame(self.graph.read_account_ids(rows), probabilities, self.epoch)
-
-    def score_batches(
-        self, batches: list[AccountRows], min_revision: int, is_interrupted: Callable[[], bool]
-    ) -> tuple[pl.DataFrame, int]:
-        """Return the scores of the leading `batches` and their number, which is at least 1.
-
-        No batch starts once `is_interrupted`. See `MessageTable` for `min_revision`.
-        """
-        assert self._state is not None
-        table, results = self._state[1], {}
-
-        def score_range(start: int, stop: int) -> None:
-            for index in range(start, stop):
-                if index == 0 or not is_interrupted():
-                    results[index] = table.predict_probabilities(batches[index], min_revision)
-
-        chunk_size = 1 if table.keeps_messages else len(batches)
-        run_in_parallel(score_range, len(batches), chunk_size=chunk_size)
-        count = min({*range(len(batches) + 1)} - results.keys())
-        probabilities = np.concatenate([results[index] for index in range(count)])
-        account_ids = self.graph.read_account_ids(np.concatenate(batches[:count]))
-        return create_score_frame(account_ids, probabilities, self.epoch), count
 
 
 def create_score_frame(

@@ -4,7 +4,7 @@ import polars as pl
 
 from fedspectra.client.prediction import score_accounts
 from fedspectra.client.scored_graphs import ScoredGraphs
-from fedspectra.client.scoring import publisher, scorer
+from fedspectra.client.scoring import incremental, publisher
 from fedspectra.learning import create_initial_parameters
 from fedspectra.protocol.model import TrainingSpec
 from fedspectra.protocol.policy import Policy
@@ -18,7 +18,7 @@ POLICY = Policy(model=MODEL, training=TrainingSpec(local_steps=1))
 
 def disable_pass_delays(monkeypatch):
     """Make a pass of `ACCOUNT_COUNT` accounts take six steps, each of which is due at once."""
-    monkeypatch.setattr(scorer, "BATCH_SIZE", 51)
+    monkeypatch.setattr(incremental, "BATCH_SIZE", 51)
     monkeypatch.setattr(publisher, "_PASS_FILE_ROW_COUNT", 102)
     for name in ("_MAX_PASS_DELAY", "_MIN_PASS_INTERVAL", "_PASS_INTERVAL_FACTOR"):
         monkeypatch.setattr(publisher, name, 0)

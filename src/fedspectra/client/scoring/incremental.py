@@ -1,0 +1,126 @@
+"""Scores of a changing graph, from the messages that its nodes keep for the length of an epoch."""
+
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+import numpy as np
+import polars as pl
+
+from fedspectra.arrays import UInt32Array
+from fedspectra.client.scoring.scorer import create_score_frame
+from fedspectra.graph.differences import has_same_node_indices
+from fedspectra.graph.version import Graph
+from fedspectra.kernels.threads import run_in_parallel
+from fedspectra.learning.epoch import Epoch
+from fedspectra.learning.examples import Examples
+from fedspectra.learning.labels import AccountRows
+from fedspectra.learning.messages import BATCH_SIZE, MessageTable
+
+_MIN_PREPARED_NODE_COUNT = 1 << 19
+"""In a smaller graph, encoding all of a part's partners takes under a second."""
+
+
+class IncrementalScorer:
+    """Scores `graph` under `epoch`, and prepares the messages of `next_epoch` if there is one.
+
+    Without messages, a part takes about five times as long. So a large graph changes its epoch only
+    once `prepare_epoch` has encoded every node. Temporary files go to `state_directory`.
+    """
+
+    def __init__(
+        self, graph: Graph, examples: Examples | None, epoch: Epoch, state_directory: Path
+    ) -> None:
+        self.graph, self._examples, self._state_directory = graph, examples, state_directory
+        self.epoch, self._table = epoch, self._create_table(epoch)
+        self.next_epoch: Epoch | None = None
+        self._next_table: MessageTable | None = None
+        self._scheduled_at = self._next_schedule_time = 0.0
+
+    @property
+    def revision(self) -> int:
+        """The number of graphs since the first message of `epoch`."""
+        return self._table.revision
+
+    @property
+    def batch_size(self) -> int:
+        """The accounts per batch of `score_batches` at which little work is repeated."""
+        return BATCH_SIZE if self._table.keeps_messages else 8 * BATCH_SIZE
+
+    def advance_graph(
+        self, graph: Graph, examples: Examples | None, changed_nodes: UInt32Array
+    ) -> bool:
+        """Continue with `graph`, or return False if that needs a new scorer.
+
+        `changed_nodes` are at least those in which `graph` differs from the present one.
+        """
+        if graph is not self.graph and not (
+            has_same_node_indices(graph, self.graph)
+            and all(
+                table.advance_graph(table.predictor.with_graph(graph, examples), changed_nodes)
+                for table in (self._table, self._next_table)
+                if table
+            )
+        ):
+            return False
+        self.graph, self._examples = graph, examples
+        return True
+
+    def schedule_epoch(self, epoch: Epoch, graph: Graph) -> bool:
+        """Make `epoch` the next one, or return False if a new scorer should apply it at once.
+
+        That includes epochs that come so fast that their preparation would take most of the time.
+        """
+        is_scheduled = (
+            graph.node_count >= _MIN_PREPARED_NODE_COUNT
+            and self.next_epoch is None
+            and time.monotonic() >= self._next_schedule_time
+            and self._table.has_room_for_successor()
+            and self.epoch.model == epoch.model
+            and self.epoch.is_valid_for(graph)
+        )
+        if is_scheduled:
+            self.next_epoch, self._scheduled_at = epoch, time.monotonic()
+        return is_scheduled
+
+    def prepare_epoch(self, is_interrupted: Callable[[], bool]) -> None:
+        """Take one step toward `next_epoch`. The last step makes it `epoch`."""
+        assert self.next_epoch is not None
+        if self._next_table is None:
+            self._table.free_partner_records()
+            self._next_table = self._create_table(self.next_epoch)
+        elif self._next_table.fill_messages(is_interrupted):
+            self.epoch, self._table = self.next_epoch, self._next_table
+            self.next_epoch = self._next_table = None
+            self._next_schedule_time = 2 * time.monotonic() - self._scheduled_at
+
+    def score_rows(self, rows: AccountRows) -> pl.DataFrame:
+        """Return the `create_score_frame` of the distinct account `rows`."""
+        probabilities = self._table.predict_probabilities(rows)
+        return create_score_frame(self.graph.read_account_ids(rows), probabilities, self.epoch)
+
+    def score_batches(
+        self, batches: list[AccountRows], min_revision: int, is_interrupted: Callable[[], bool]
+    ) -> tuple[pl.DataFrame, int]:
+        """Return the scores of the leading `batches` and their number, which is at least 1.
+
+        No further batch starts once `is_interrupted`. See `MessageTable` for `min_revision`.
+        """
+        table, results = self._table, {}
+
+        def score_range(start: int, stop: int) -> None:
+            for index in range(start, stop):
+                if index == 0 or not is_interrupted():
+                    results[index] = table.predict_probabilities(batches[index], min_revision)
+
+        chunk_size = 1 if table.keeps_messages else len(batches)
+        run_in_parallel(score_range, len(batches), chunk_size=chunk_size)
+        count = min({*range(len(batches) + 1)} - results.keys())
+        probabilities = np.concatenate([results[index] for index in range(count)])
+        account_ids = self.graph.read_account_ids(np.concatenate(batches[:count]))
+        return create_score_frame(account_ids, probabilities, self.epoch), count
+
+    def _create_table(self, epoch: Epoch) -> MessageTable:
+        return MessageTable(
+            epoch.create_predictor(self.graph, self._examples, self._state_directory)
+        )

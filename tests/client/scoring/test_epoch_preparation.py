@@ -1,0 +1,97 @@
+"""A large bank scores parts under its present epoch until the next one has all of its messages."""
+
+from dataclasses import replace
+
+import numpy as np
+import polars as pl
+import pytest
+
+from fedspectra.client.scoring import incremental
+from fedspectra.client.scoring.epochs import EpochStore
+from fedspectra.learning import messages
+from fedspectra.system import memory_limit
+from tests.support.client.scoring.published import has_scores, read_latest_scores
+
+
+@pytest.fixture(autouse=True)
+def prepare_small_graphs(monkeypatch):
+    monkeypatch.setattr(incremental, "_MIN_PREPARED_NODE_COUNT", 0)
+    monkeypatch.setattr(messages, "BATCH_SIZE", 50)
+    monkeypatch.setattr(messages, "_FILLED_BATCH_COUNT", 3)
+
+
+def change_version(bank):
+    earlier = bank.model_version
+    parameters = {name: values * np.float32(0.9) for name, values in earlier.parameters.items()}
+    bank.model_version = replace(earlier, version=earlier.version + 1, parameters=parameters)
+    return earlier
+
+
+def check_final_scores(bank):
+    bank.publish_until_idle()
+    assert has_scores(bank.output_directory, bank.predict_scores())
+    versions = read_latest_scores(bank.output_directory)["model_version"]
+    assert set(versions) == {bank.model_version.version}
+
+
+def test_each_part_has_the_exact_scores_of_its_version_throughout_the_change(bank):
+    versions, seen = {1: change_version(bank), 2: bank.model_version}, []
+    for index in range(10):
+        bank.model_version = versions[2]
+        bank.deliver_transfer(index, index + 100)
+        scores = bank.publish_once()[0]
+
+        seen.append(scores["model_version"][0])
+        bank.model_version = versions[seen[-1]]
+        assert sorted(scores["account_id"]) == [index, index + 100]
+        expected = bank.predict_scores()["score"][scores["account_id"]]
+        np.testing.assert_allclose(scores["score"], expected, 1e-5)
+    assert seen == sorted(seen) and seen.count(1) > 2 and seen.count(2) > 2
+    check_final_scores(bank)
+
+
+def test_pass_after_the_preparation_encodes_no_partner(bank, monkeypatch):
+    change_version(bank)
+    while not bank.publish_once():
+        pass
+    encode_nodes, partner_counts = messages.MessageTable._encode_nodes, []
+
+    def count_partners(table, nodes, *arguments, are_targets):
+        partner_counts.append(0 if are_targets else len(nodes))
+        return encode_nodes(table, nodes, *arguments, are_targets=are_targets)
+
+    monkeypatch.setattr(messages.MessageTable, "_encode_nodes", count_partners)
+    check_final_scores(bank)
+    assert set(partner_counts) == {0}
+
+
+@pytest.mark.parametrize("cause", ["version", "earlier_version", "erasure", "reread", "growth"])
+def test_preparation_gives_way_to_a_change_that_applies_at_once(bank, cause):
+    earlier = change_version(bank)
+    assert not bank.publish_once() and not bank.publish_once()
+    if cause == "version":
+        change_version(bank)
+    elif cause == "earlier_version":
+        bank.model_version = earlier
+    elif cause == "erasure":
+        EpochStore(bank.directory / "state").erase_epochs()
+    elif cause == "reread":
+        bank.accounts.reverse().write_parquet(bank.directory / "accounts" / "0.parquet")
+        bank.transfers[1:].write_parquet(bank.directory / "transfers" / "0.parquet")
+    else:
+        bank.deliver_part("transfers", bank.transfers)
+    bank.deliver_transfer(5, 9)
+
+    scores = pl.concat(bank.publish_once())
+
+    assert set(scores["model_version"]) == {bank.model_version.version}
+    check_final_scores(bank)
+
+
+def test_bank_without_memory_for_two_tables_changes_its_epoch_at_once(bank, monkeypatch):
+    graph = bank.graphs.current.graph
+    limit = graph.storage.byte_count + 110 * graph.account_count + 150 * graph.node_count
+    monkeypatch.setattr(memory_limit, "read_memory_limit", lambda: limit)
+    change_version(bank)
+
+    assert set(pl.concat(bank.publish_once())["model_version"]) == {2}
