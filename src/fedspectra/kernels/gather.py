@@ -7,7 +7,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedspectra.kernels.compilation import compile_kernel
-from fedspectra.kernels.memory import PREFETCH_DISTANCE, prefetch
+from fedspectra.kernels.memory import (
+    FAR_PREFETCH_DISTANCE,
+    PREFETCH_DISTANCE,
+    prefetch,
+    prefetch_far,
+)
 from fedspectra.kernels.threads import run_in_parallel
 
 Scalar = TypeVar("Scalar", bound=np.generic)
@@ -143,10 +148,11 @@ def _gather_columns(start: int, stop: int, rows: NDArray[np.uint32], triples: An
 def gather_rows(
     rows: NDArray[np.uint32], stored: NDArray[Any], added: NDArray[Any], result: NDArray[Any]
 ) -> None:
-    """Loops this short keep more loads in flight by themselves than they do with a prefetch."""
+    """Write `concatenate((stored, added))[rows]` to `result`."""
     if len(stored):
         last_row = np.uint32(len(stored) - 1)
         for index in range(len(rows)):
+            prefetch_far(stored, rows[np.uint64(min(index + FAR_PREFETCH_DISTANCE, len(rows) - 1))])
             result[index] = stored[min(rows[index], last_row)]
     if len(added):
         for index in range(len(rows)):

@@ -14,10 +14,11 @@ from fedspectra.kernels.compilation import compile_kernel
 
 PREFETCH_DISTANCE = 32
 """Iterations between a prefetch and its use: about one memory latency for a short loop body."""
+FAR_PREFETCH_DISTANCE = 96
 PREFETCH_BURST = 256
 
 
-def _define_prefetch(typing_context: Any, array: Any, index: Any) -> Any:
+def _define_prefetch(array: Any, index: Any, locality: int) -> Any:
     def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
         view = context.make_array(array)(context, builder, arguments[0])
         position = context.cast(builder, arguments[1], index, types.intp)
@@ -26,15 +27,27 @@ def _define_prefetch(typing_context: Any, array: Any, index: Any) -> Any:
         address = builder.gep(base, [builder.mul(position, stride)])
         function_type = ir.FunctionType(ir.VoidType(), [cgutils.voidptr_t, *[cgutils.int32_t] * 3])
         function = builder.module.declare_intrinsic("llvm.prefetch.p0", fnty=function_type)
-        # The constants select a read, the highest locality and the data cache.
-        builder.call(function, [address, *map(cgutils.int32_t, (0, 3, 1))])
+        # The constants select a read, the cache level and the data cache.
+        builder.call(function, [address, *map(cgutils.int32_t, (0, locality, 1))])
         return context.get_dummy_value()
 
     return types.void(array, index), generate_code
 
 
-prefetch = cast(Callable[[Any, Any], None], intrinsic(_define_prefetch))
+@intrinsic
+def _prefetch_to_l1(typing_context: Any, array: Any, index: Any) -> Any:
+    return _define_prefetch(array, index, 3)
+
+
+@intrinsic
+def _prefetch_to_l2(typing_context: Any, array: Any, index: Any) -> Any:
+    return _define_prefetch(array, index, 2)
+
+
+prefetch = cast(Callable[[Any, Any], None], _prefetch_to_l1)
 """In a kernel, `prefetch(array, index)` starts loading `array[index]`. Any index is safe."""
+prefetch_far = cast(Callable[[Any, Any], None], _prefetch_to_l2)
+"""It loads into the L2 cache only, which allows more loads in flight."""
 
 
 def _define_pointer_cast(typing_context: Any, address: Any) -> Any:

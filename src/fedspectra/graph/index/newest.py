@@ -18,11 +18,12 @@ from fedspectra.graph.index.selection import (
 )
 from fedspectra.kernels.atomics import load_acquire, store_release
 from fedspectra.kernels.compilation import compile_inline_kernel, compile_kernel
-from fedspectra.kernels.memory import view_words
+from fedspectra.kernels.memory import prefetch_far, view_words
 from fedspectra.kernels.threads import run_in_parallel
 
 NEWEST_COUNT = 8
 _BLOCK_BITS = 8
+_PREFETCH_NODE_COUNT = 32
 _MIN_CACHED_SCAN_LENGTH = 512
 
 
@@ -70,6 +71,8 @@ def find_newest(
     positions, times = np.full(shape, -1, np.int64), np.full(shape, -np.inf)
     kept_counts = view_words(removal.arrays[0, ROWS]) if len(removed_ranges) else nodes[:0]
     for index in range(len(nodes)):
+        if index % _PREFETCH_NODE_COUNT == 0:
+            _prefetch_last_times(ranges[:, index : index + _PREFETCH_NODE_COUNT], segments)
         # The index entries before a node's identify it, and those of two hubs are far apart.
         end = slot = scanned_count = first_hidden = hidden_count = np.int64(0)
         for segment in range(len(ranges)):
@@ -119,6 +122,20 @@ def find_newest(
                     results.times[slot, rank] = times[index, rank]
             store_release(cache.is_filled, (slot,), np.uint32(1))
     return Newest(positions, times)
+
+
+@compile_kernel
+def _prefetch_last_times(ranges: Int64Array, segments: SegmentTable) -> None:
+    """Start loading the timestamps of the last rows of each of `ranges`."""
+    for segment in range(len(ranges)):
+        rows = view_words(segments.arrays[segment, ROWS])
+        time_words = view_words(segments.arrays[segment, TIMES])
+        for index in range(ranges.shape[1]):
+            prefetch_far(rows, ranges[segment, index, 1] - 1)
+        for index in range(ranges.shape[1]):
+            start, stop = ranges[segment, index, 0], ranges[segment, index, 1]
+            for entry in range(max(start, stop - NEWEST_COUNT - 1), stop):
+                prefetch_far(time_words, 2 * np.int64(rows[entry]))
 
 
 @compile_inline_kernel

@@ -13,7 +13,7 @@ from fedspectra.arrays import UInt32Array
 from fedspectra.kernels import simd
 from fedspectra.kernels.compilation import compile_inline_kernel, compile_kernel
 from fedspectra.kernels.hashing import mix_bits
-from fedspectra.kernels.memory import PREFETCH_DISTANCE, prefetch, view_words
+from fedspectra.kernels.memory import PREFETCH_DISTANCE, prefetch_far, view_words
 
 NO_FANOUT = 2**32
 NODES, OFFSETS, ROWS, TIMES, MAX_TIMES = range(ARRAY_COUNT := 5)
@@ -70,9 +70,7 @@ def select_rows(
                 positions = simd.load(chosen, block) - _MIN_INT32
             simd.store(entries, first + block, positions, count - block)
             simd.store(owners, first + block, nodes[index], count - block)
-    if len(removed_ranges):
-        _skip_removed(offsets, removed_ranges[0], view_words(removal.arrays[0, ROWS]), entries)
-    _resolve_positions(offsets, ranges, segments, entries)
+    convert_positions(offsets, ranges, removed_ranges, segments, removal, entries)
     return offsets, entries, owners
 
 
@@ -98,10 +96,23 @@ def find_rows(
             raise IndexError("positions has an index outside [0, degree)")
         for block in range(start, stop, simd.LANE_COUNT):
             simd.store(owners, block, node, stop - block)
+    convert_positions(offsets, ranges, removed_ranges, segments, removal, entries)
+    return entries, owners
+
+
+@compile_kernel
+def convert_positions(
+    offsets: NDArray[np.int64],
+    ranges: NDArray[np.int64],
+    removed_ranges: NDArray[np.int64],
+    segments: SegmentTable,
+    removal: SegmentTable,
+    entries: UInt32Array,
+) -> None:
+    """Replace the positions in `entries` by rows, as `find_rows` does, given the `find_ranges`."""
     if len(removed_ranges):
         _skip_removed(offsets, removed_ranges[0], view_words(removal.arrays[0, ROWS]), entries)
     _resolve_positions(offsets, ranges, segments, entries)
-    return entries, owners
 
 
 @compile_kernel
@@ -145,7 +156,7 @@ def find_ranges(nodes: UInt32Array, segments: SegmentTable) -> NDArray[np.int64]
         for index in range(len(nodes)):
             node = np.int64(nodes[index])
             if len(indexed_nodes) == 0:
-                prefetch(offsets, nodes[min(index + PREFETCH_DISTANCE, len(nodes) - 1)])
+                prefetch_far(offsets, nodes[min(index + PREFETCH_DISTANCE, len(nodes) - 1)])
                 position, is_present = min(node, count), node < count
             else:
                 # In a scan of ascending nodes the position seldom moves far.
@@ -157,10 +168,12 @@ def find_ranges(nodes: UInt32Array, segments: SegmentTable) -> NDArray[np.int64]
                 ):
                     position = _search_sorted(indexed_nodes, np.int64(0), count, node)
                 is_present = position < count and indexed_nodes[position] == node
-            start, stop = np.int64(offsets[position]), np.int64(offsets[position + is_present])
-            if expired_count > 0:
-                start = _search_sorted(rows, start, stop, expired_count)
-            ranges[segment, index, 0], ranges[segment, index, 1] = start, stop
+            ranges[segment, index, 0] = offsets[position]
+            ranges[segment, index, 1] = offsets[position + is_present]
+        for index in range(len(nodes) if expired_count > 0 else 0):
+            prefetch_far(rows, ranges[segment, min(index + PREFETCH_DISTANCE, len(nodes) - 1), 0])
+            start, stop = ranges[segment, index, 0], ranges[segment, index, 1]
+            ranges[segment, index, 0] = _search_sorted(rows, start, stop, expired_count)
     return ranges
 
 
@@ -240,7 +253,9 @@ def _resolve_positions(
     for segment in range(len(ranges)):
         rows, first_row = view_words(segments.arrays[segment, ROWS]), segments.first_rows[segment]
         for index in range(node_count):
-            prefetch(rows, ranges[segment, min(index + PREFETCH_DISTANCE, node_count - 1), 0])
+            ahead = min(index + PREFETCH_DISTANCE, node_count - 1)
+            prefetch_far(rows, ranges[segment, ahead, 0])
+            prefetch_far(rows, ranges[segment, ahead, 1] - 1)
             base = ranges[segment, index, 0] - skipped_counts[index]
             limit = ranges[segment, index, 1] - base
             start = entry = cursors[index]

@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 from fedspectra.arrays import Float32Array, Float64Array, UInt32Array, UInt64Array
 from fedspectra.graph.index.adjacency import AdjacencyTables
 from fedspectra.graph.index.newest import find_newest
-from fedspectra.graph.index.selection import find_ranges, find_rows, sum_ranges
+from fedspectra.graph.index.selection import convert_positions, find_ranges, sum_ranges
 from fedspectra.graph.transfers import Column, Direction, Neighborhoods
 from fedspectra.graph.version import Graph
 from fedspectra.kernels.compilation import compile_inline_kernel, compile_kernel, view_read_only
@@ -157,7 +157,8 @@ def sample_nodes(
     degrees, hubs = np.empty(len(nodes), np.uint32), np.empty(len(nodes), np.int64)
     for side in range(2):
         segments, removal, scan_cache = tables.adjacencies[side]
-        stored_degrees = sum_ranges(find_ranges(nodes, segments), find_ranges(nodes, removal))
+        ranges, removed_ranges = find_ranges(nodes, segments), find_ranges(nodes, removal)
+        stored_degrees = sum_ranges(ranges, removed_ranges)
         hub_count = 0
         for index, node in enumerate(nodes):
             is_added = len(additions.partners) > 0 and additions.partners[index, side] != NO_NODE
@@ -179,7 +180,8 @@ def sample_nodes(
             stored_bounds[index + 1] = stored_bounds[index] + size
             for lane in range(size):
                 positions[stored_bounds[index] + lane] = positions[bounds[index] + lane]
-        rows, _ = find_rows(nodes, segments, removal, stored_bounds, positions[: stored_bounds[-1]])
+        rows = positions[: stored_bounds[-1]]
+        convert_positions(stored_bounds, ranges, removed_ranges, segments, removal, rows)
         amounts, times = np.full(count, np.nan, np.float32), np.full(count, np.nan)
         others = partners[end : end + count]
         gather_rows(rows, tables.partners[side][0], tables.partners[side][1], others)
