@@ -12,13 +12,15 @@ from fedspectra.coordinator.pipeline.acceptor import DeferredUpdateError
 from fedspectra.coordinator.replica import Replica
 from fedspectra.coordinator.rounds.admission import SuspendedClientError, UpdateKey
 from fedspectra.coordinator.storage.disk import DIGEST_PATTERN
-from fedspectra.protocol.errors import UnavailableError
+from fedspectra.protocol.errors import ProtocolError, UnavailableError
 from fedspectra.protocol.limits import (
     LONG_POLL_TIMEOUT,
     MAX_METADATA_BYTES,
     MAX_MODEL_BYTES,
     MAX_TOTALS_BYTES,
 )
+from fedspectra.protocol.tensors import TensorLayout, get_encoded_length
+from fedspectra.protocol.wire import decode_update_suffix
 
 ROUTES = RouteTable()
 
@@ -65,20 +67,22 @@ async def post_update(context: ApiContext, request: Request) -> Response:
 
 async def _receive_update(context: ApiContext, request: Request) -> Response:
     replica, client_id = context.replica, request.identity.name
-    layout, length = replica.chain.latest.layout, request.content_length
-    max_bytes = _get_max_length(context)
-    request.check_length(max_bytes)
     await check_known_version(replica, request)
+    length, max_bytes = request.content_length, _get_max_length(context)
+    request.check_length(max_bytes)
     # While a request waits for memory, TCP flow control holds its body at the client.
     async with context.upload_budget.reserve(min(length, _MAX_RESERVED_BYTES)):
         validate_body = partial(
             validation.validate_update,
-            layout=layout,
+            layout=replica.chain.latest.layout,
             client_id=client_id,
             key_digest=request.identity.key_digest,
         )
         try:
             update = await request.parse_body(max_bytes, validate_body)
+        except validation.LayoutMismatchError as error:
+            layout = await _read_base_layout(replica, error)
+            update = await asyncio.to_thread(validate_body, error.body, layout=layout)
         finally:
             replica.load.uploads.finish_transfer(client_id)
         with contextlib.suppress(DeferredUpdateError):
@@ -92,6 +96,21 @@ async def _receive_update(context: ApiContext, request: Request) -> Response:
                 f"round {replica.state.round} cannot use this untrained update yet; send it again"
             ) from error
         raise
+
+
+async def _read_base_layout(
+    replica: Replica, error: validation.LayoutMismatchError
+) -> TensorLayout:
+    """Return the layout of the base version of the body in `error`, or else raise `error`.
+
+    An update of a replaced model must get its receipt or `stale`, like any other.
+    """
+    await replica.synchronize()
+    try:
+        metadata, _ = decode_update_suffix(error.body[get_encoded_length(error.body) :])
+        return TensorLayout.from_model(await replica.chain.read_model(metadata.base_version))
+    except ProtocolError:
+        raise error from None
 
 
 async def _should_resend(replica: Replica, update: validation.ValidatedUpdate) -> bool:
@@ -114,5 +133,7 @@ def _get_announced_length(context: ApiContext, request: Request) -> int:
 
 def _get_max_length(context: ApiContext) -> int:
     # A body somewhat larger than a valid one is still read, to name the wrong tensor.
-    tensor_bytes = min(2 * context.replica.chain.latest.layout.byte_count, MAX_MODEL_BYTES)
+    replica = context.replica
+    model_bytes = max(len(replica.chain.latest.model), replica.state.head.earlier_model_bytes)
+    tensor_bytes = min(2 * model_bytes, MAX_MODEL_BYTES)
     return tensor_bytes + 2 * MAX_METADATA_BYTES + MAX_TOTALS_BYTES

@@ -1,0 +1,193 @@
+import asyncio
+import contextlib
+import dataclasses
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from fedspectra.coordinator.pipeline.amender import Amender
+from fedspectra.learning import create_initial_parameters
+from fedspectra.operator import OperatorClient
+from fedspectra.operator.verification import verify_replica
+from fedspectra.protocol.errors import UnavailableError
+from fedspectra.protocol.model import ModelSpec
+from fedspectra.protocol.tensors import decode_tensors
+from fedspectra.protocol.wire import RejectedError
+from tests.support.coordinator.cluster import Cluster, create_update
+from tests.support.polling import wait_until
+
+BANKS = {"a": 40, "b": 30, "c": 30}
+MODEL = ModelSpec(feature_names=("x",))
+WIDER = replace(MODEL, feature_names=("x", "y"))
+SMALLER = replace(MODEL, hidden_size=2)
+PARAMETERS = {each: create_initial_parameters(each, 1) for each in (MODEL, WIDER, SMALLER)}
+
+
+@dataclasses.dataclass
+class Consortium:
+    cluster: Cluster
+    operator: OperatorClient
+
+    async def propose_model(self, model):
+        latest = await self.cluster.wait_for_manifest(
+            (await self.cluster.get_status()).head.version
+        )
+        return await self.operator.set_policy(replace(latest.policy, model=model))
+
+    async def submit(self, client_id, base_version, model=MODEL, ready_proposal=None):
+        update = create_update()
+        delta = {name: np.full_like(values, 1 / 64) for name, values in PARAMETERS[model].items()}
+        report = replace(update.report, ready_proposal=ready_proposal)
+        update = dataclasses.replace(update, delta=delta, report=report)
+        return await self.cluster.submit(client_id, base_version, update)
+
+    async def run_round(self, base_version, model=MODEL, **ready_proposals):
+        await asyncio.gather(
+            *(self.submit(key, base_version, model, ready_proposals.get(key)) for key in BANKS)
+        )
+        return await self.cluster.wait_for_manifest(base_version + 1)
+
+    async def switch_model(self, model):
+        """Return the manifest of version 3, which is the first of `model`."""
+        assert await self.propose_model(model) == 1
+        await self.run_round(1, a=1, b=1)
+        return await self.cluster.wait_for_manifest(3)
+
+
+@contextlib.asynccontextmanager
+async def run_consortium(directory, replica_count=1):
+    cluster = Cluster(
+        directory, BANKS, replica_count, {"wait_for_all_clients": True}, PARAMETERS[MODEL]
+    )
+    try:
+        await cluster.start_replicas(*range(replica_count))
+        async with OperatorClient(cluster.get_kit_directory("operator")) as operator:
+            yield Consortium(cluster, operator)
+            await verify_replica(cluster.addresses[0].url, operator.kit_directory)
+    finally:
+        await cluster.close()
+
+
+async def test_model_changes_once_the_ready_banks_are_a_quorum(tmp_path):
+    async with run_consortium(tmp_path, replica_count=3) as consortium:
+        cluster, operator = consortium.cluster, consortium.operator
+        assert await consortium.propose_model(WIDER) == await consortium.propose_model(WIDER) == 1
+        assert (await consortium.run_round(1, a=1, b=7)).policy.model == MODEL
+        assert "hold 40 of 100 accounts" in (await cluster.get_status()).describe_proposal()
+
+        await consortium.run_round(2, b=1, c=1)
+
+        switch = await cluster.wait_for_manifest(4)
+        assert (switch.origin, switch.policy.model) == ("model_change", WIDER)
+        assert not switch.policy.proposal and switch.enrolled_account_count == 100
+        old, new = [decode_tensors(await operator.get_model(each)) for each in (3, 4)]
+        assert np.array_equal(new["network.update.weight"], old["network.update.weight"])
+        is_added = ~new["network.encoder.weight"].any(axis=0)
+        assert is_added.sum() == 6
+        assert np.array_equal(
+            new["network.encoder.weight"][:, ~is_added], old["network.encoder.weight"]
+        )
+        assert len((await consortium.run_round(4, WIDER)).contributors) == 3
+
+
+@pytest.mark.parametrize("model", [WIDER, SMALLER])
+async def test_update_of_the_replaced_model_gets_its_receipt_or_is_stale(tmp_path, model):
+    async with run_consortium(tmp_path) as consortium:
+        await consortium.switch_model(model)
+        await consortium.cluster.stop_replicas(0)
+        await consortium.cluster.start_replicas(0)
+
+        assert (await consortium.submit("c", 1)).round == 1
+        for base_version, code in ((2, "stale"), (3, "invalid"), (9, "invalid")):
+            with pytest.raises(RejectedError) as error:
+                await consortium.submit("c", base_version)
+            assert error.value.code == code
+
+
+async def test_no_update_is_accepted_before_the_switch_which_survives_a_restart(
+    tmp_path, monkeypatch
+):
+    async def wait_forever(*_):
+        await asyncio.Future()
+
+    async with run_consortium(tmp_path, replica_count=3) as consortium:
+        cluster = consortium.cluster
+        with monkeypatch.context() as patch:
+            patch.setattr(Amender, "switch_model", wait_forever)
+            await consortium.propose_model(WIDER)
+            await consortium.run_round(1, a=1, b=1)
+            early = asyncio.create_task(consortium.submit("a", 2))
+            await wait_until(
+                lambda: any(each.acceptor._queue for each in cluster.replicas.values())
+            )
+            assert (await cluster.get_status()).round.reported_clients == ()
+            await cluster.stop_replicas(0, 1, 2)
+
+        await cluster.start_replicas(0, 1, 2)
+
+        with pytest.raises(RejectedError, match="too old"):
+            await early
+        assert (await cluster.wait_for_manifest(3)).policy.model == WIDER
+
+
+@pytest.mark.parametrize("has_accepted_update", [False, True])
+async def test_rollback_returns_to_the_earlier_model_after_the_accepted_updates(
+    tmp_path, has_accepted_update
+):
+    async with run_consortium(tmp_path) as consortium:
+        cluster, operator = consortium.cluster, consortium.operator
+        await consortium.switch_model(SMALLER)
+        if has_accepted_update:
+            await consortium.submit("a", 3, SMALLER)
+
+        assert await operator.roll_back(2) == 4
+
+        if has_accepted_update:
+            assert "rollback to version 2 waits" in (await cluster.get_status()).describe_proposal()
+            with pytest.raises(RejectedError, match="rollback to version 2 is pending"):
+                await operator.roll_back(3)
+            await asyncio.gather(*(consortium.submit(key, 4, SMALLER) for key in "bc"))
+            assert len((await cluster.wait_for_manifest(5)).contributors) == 3
+        manifest = await cluster.wait_for_manifest(version := 5 + has_accepted_update)
+        assert (manifest.origin, manifest.policy.model) == ("rollback", MODEL)
+        assert await operator.get_model(version) == await operator.get_model(2)
+        with pytest.raises(RejectedError, match="too old"):
+            await consortium.submit("a", version - 1, SMALLER)
+        await consortium.run_round(version)
+
+
+async def test_present_model_withdraws_the_proposal(tmp_path):
+    async with run_consortium(tmp_path) as consortium:
+        policy = (await consortium.cluster.wait_for_manifest(0)).policy
+        await consortium.propose_model(WIDER)
+
+        assert await consortium.operator.set_policy(policy) == 2
+
+        await consortium.run_round(2, a=1, b=1, c=1)
+        assert (await consortium.run_round(3)).policy == policy
+        assert (await consortium.operator.get_audit_log())[
+            -1
+        ].detail == "withdrew the proposed model"
+
+
+async def test_bank_of_release_0_3_blocks_the_change_and_never_gets_the_new_model(tmp_path):
+    async with run_consortium(tmp_path) as consortium:
+        cluster, operator = consortium.cluster, consortium.operator
+
+        async def download_version():
+            headers = {"User-Agent": "fedspectra/0.3.0"}
+            await cluster.request(
+                "c", "GET", "/v1/versions/latest/bundle", headers=headers, timeout=1
+            )
+
+        await download_version()
+        with pytest.raises(RejectedError, match=r"1 of the banks run release 0\.3.*: c\."):
+            await consortium.propose_model(WIDER)
+        await operator.set_suspension("c", is_suspended=True)
+        await consortium.propose_model(WIDER)
+        await asyncio.gather(*(consortium.submit(key, 1, ready_proposal=1) for key in "ab"))
+        await cluster.wait_for_manifest(3)
+
+        with pytest.raises(UnavailableError, match="model has changed"):
+            await download_version()
