@@ -6,7 +6,7 @@ import zlib
 import numpy as np
 
 from fedspectra.protocol.model import ValidationMetrics
-from fedspectra.protocol.signature import ERROR_SUFFIX, SIGNATURE_NAMES, ScoreReport
+from fedspectra.protocol.signature import ERROR_SUFFIX, FEATURE_SCHEMA, SIGNATURE_NAMES, ScoreReport
 from fedspectra.protocol.tensors import Tensors
 from fedspectra.protocol.update import Update
 
@@ -24,7 +24,8 @@ def create_parameters(value_count: int) -> Tensors:
 def create_scores(client: str, snapshot: int, is_repaired: bool) -> dict[str, float]:
     """Return a signature. Every tenth bank is corrupted in 4 of every 12 snapshots."""
     client_seed = zlib.crc32(client.encode())
-    count = len(SIGNATURE_NAMES)
+    names = [name for name in SIGNATURE_NAMES if name != FEATURE_SCHEMA]
+    count = len(names)
     level = 0.2 + 0.01 * np.random.default_rng(client_seed).normal(size=count)
     random = np.random.default_rng([client_seed, snapshot])
     values = level + 0.002 * random.normal(size=count)
@@ -32,7 +33,7 @@ def create_scores(client: str, snapshot: int, is_repaired: bool) -> dict[str, fl
         values += 0.15 * random.choice([-1, 1], count)
     return {
         name: 0.002 if name.endswith(ERROR_SUFFIX) else value
-        for name, value in zip(SIGNATURE_NAMES, values.round(6).tolist(), strict=True)
+        for name, value in zip(names, values.round(6).tolist(), strict=True)
     }
 
 

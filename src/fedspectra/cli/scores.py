@@ -191,6 +191,6 @@ def _open_scorer(
     unwind_on_signal()
     with keep_state_owner(config.state_directory, config.kit_directory):
         scorer, health = load_scorer(config, version, requested_at)
-        for problem in health.list_problems():
+        for problem in [*health.list_problems(), *filter(None, [health.model_problem])]:
             logger.warning("%s", problem)
         yield scorer, health

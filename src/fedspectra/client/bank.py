@@ -9,6 +9,8 @@ from dataclasses import replace
 from functools import cached_property, partial
 from typing import NoReturn
 
+import msgspec
+
 from fedspectra.client.config import ClientConfig
 from fedspectra.client.correction import CorrectionFitter
 from fedspectra.client.feed import FeedObserver
@@ -18,6 +20,7 @@ from fedspectra.client.metrics import ClientMetrics
 from fedspectra.client.model_cache import load_model_version, save_model_version
 from fedspectra.client.notifier import Notifier
 from fedspectra.client.participant import Participant
+from fedspectra.client.readiness import ModelReadiness
 from fedspectra.client.repairs import Repairer
 from fedspectra.client.scored_graphs import ScoredGraphs
 from fedspectra.client.scoring.loops import ScoringLoops
@@ -76,6 +79,7 @@ class Client:
         self.metrics = ClientMetrics(config.kit_directory, self.health)
         self._steps = StepRunner(self.health, self.metrics, self.handle_failure)
         self._notifier = Notifier(config.kit_directory, config.state_directory, self.health)
+        self._readiness = ModelReadiness(config.state_directory)
         self._entry: Contributor | None = None
         """The latest decision about the bank, also from before a restart."""
         self._logged_entry: Contributor | None = None
@@ -210,7 +214,15 @@ class Client:
             create_update, pinned, model_version, self.client_id, observed_at=observed_at
         )
         # Without the bank's scores, the round could lose its quorum and the detector its evidence.
-        update = await self._steps.run_step("training", train) or train(skip_training=True)
+        can_train = self._readiness.can_train(model_version)
+        trained = await self._steps.run_step("training", train) if can_train else None
+        update = trained or train(skip_training=True)
+        report = msgspec.structs.replace(
+            update.report,
+            ready_proposal=self._readiness.ready_proposal,
+            holds_version=self.health.hold is not None,
+        )
+        update = replace(update, report=report)
         if self._matching:
             update = await self._matching.add_evidence(update, self.matching_timeout)
         update = await self._source_totals.add_evidence(update, self.matching_timeout)
@@ -281,12 +293,12 @@ class Client:
         def ingest_files(source: BankSource) -> None:
             started_at = time.time()
             try:
-                self.graphs.ingest_snapshot(source, model_version)
+                self._readiness.ingest_files(self.graphs, source, model_version)
             except Exception as error:
                 self.health.record_failed_ingest(self.graphs, started_at, error)
                 raise
             finally:
-                self._has_checked_input = True
+                self._has_checked_input, self.health.model_problem = True, self._readiness.problem
             self._ingested_source = source
             self.health.record_ingest(self.graphs, started_at)
             self.health.save(self.config.state_directory)
@@ -296,7 +308,7 @@ class Client:
 
     def _start_repair(self, model_version: ModelVersion) -> None:
         def repair_graph(decided: ModelVersion) -> None:
-            self.repairer.update_repair(decided)
+            self.repairer.update_repair(decided := self._readiness.substitute_model(decided))
             if current := self.graphs.current:
                 self._correction_fitter.update_correction(current, decided)
 

@@ -8,6 +8,7 @@ from fedspectra.client.config import ClientConfig
 from fedspectra.client.health import Health
 from fedspectra.client.model_cache import load_model_version, save_model_version
 from fedspectra.client.prediction import fetch_model
+from fedspectra.client.readiness import ModelReadiness
 from fedspectra.client.repairs import Repairer
 from fedspectra.client.scored_graphs import ScoredGraph, ScoredGraphs
 from fedspectra.client.scoring.gate import VersionGate
@@ -75,7 +76,7 @@ def load_current_graph(
     directory = config.state_directory
     with try_lock_state(directory) as is_owner:
         if is_owner:
-            health = Health.load(directory).without_steps()
+            health, readiness = Health.load(directory).without_steps(), ModelReadiness(directory)
             # The state follows the latest version, also if an earlier one is to score it.
             latest = load_model_version(directory)
             if latest is None or latest.version < model_version.version:
@@ -83,8 +84,9 @@ def load_current_graph(
                 save_model_version(directory, latest := replace(model_version, entry=entry))
                 health.version_received_at = time.time()
             graphs = ScoredGraphs.open_or_reset(directory, config.examples)
-            graphs.ingest_snapshot(config.source, latest)
-            Repairer(graphs, config).update_repair(latest)
+            readiness.ingest_files(graphs, config.source, latest)
+            Repairer(graphs, config).update_repair(readiness.substitute_model(latest))
+            health.model_problem = readiness.problem
             graphs.compact_store()
             health.record_ingest(graphs, requested_at)
             health.save(directory)

@@ -50,6 +50,8 @@ class Health(msgspec.Struct, kw_only=True):
     """The version behind the bank's scores."""
     is_pinned: bool = False
     hold: Hold | None = None
+    model_problem: str | None = None
+    """What the bank lacks for the latest model, or else for the proposed one."""
 
     @classmethod
     def load(cls, state_directory: Path) -> Self:

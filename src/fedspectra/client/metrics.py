@@ -71,6 +71,9 @@ class ClientMetrics:
         self._create_gauge("version_held", "1 while the latest version is held back").set_function(
             lambda: health.hold is not None
         )
+        self._create_gauge(
+            "model_unready", "1 while the bank lacks what a model needs"
+        ).set_function(lambda: health.model_problem is not None)
         overdue = self._create_gauge("step_overdue", "1 while a step is overdue", "step")
         for step in _MONITORED_STEPS:
             overdue.labels(step).set_function(partial(health.is_overdue, step))

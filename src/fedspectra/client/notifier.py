@@ -149,6 +149,10 @@ class Notifier:
                 f"{kit.name}: {hold.message}",
             )
             conditions.append(Notification(id=notification_id, event="version_held", text=text))
+        if problem := health.model_problem:
+            notification_id = f"{kit.name}-unready-{compute_digest(problem.encode())[:16]}"
+            text = f"{kit.name}: {problem}"
+            conditions.append(Notification(id=notification_id, event="model_unready", text=text))
         self._unreachable_replicas = {}
         for replica in ConfigurationStore(self._kit_directory, self._path.parent).current.replicas:
             try:

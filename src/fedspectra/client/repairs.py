@@ -169,7 +169,7 @@ def _plan_repair(
     faults = tuple((each.opened_version, each.kind, each.is_open) for each in incidents)
     return _Plan(
         # Early versions are poor judges, so each doubling of the version number is a new fit too.
-        (faults, extent, drop is None, model_version.version.bit_length()),
+        (faults, extent, drop is None, model_version.version.bit_length(), model[1]),
         fit_repair,
         partial(locate_drop, drop) if drop else None,
     )

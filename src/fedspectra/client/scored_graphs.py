@@ -159,12 +159,15 @@ class ScoredGraphs:
         shutil.rmtree(state_directory / _STORE_NAME)
         return cls(state_directory, example_settings, feed)
 
-    def ingest_snapshot(self, source: BankSource, model_version: ModelVersion) -> None:
+    def ingest_snapshot(
+        self, source: BankSource, model_version: ModelVersion, feature_names: tuple[str, ...] = ()
+    ) -> None:
         """Publish the next snapshot, if the files of `source` have changed.
 
-        `model_version` is the latest that the bank has, and selects the feature columns. A store
-        that was deleted or damaged since it was opened is rebuilt.
+        `model_version` is the latest that the bank has, and its features are the default of
+        `feature_names`. A store that was deleted or damaged since it was opened is rebuilt.
         """
+        source = replace(source, features=feature_names or model_version.policy.model.feature_names)
         current = self.current if self.is_stored else None
         if current and not self.store.has_snapshot(current.graph.snapshot_id):
             self._reset_store(f"{self.store.directory} was deleted")
@@ -198,7 +201,6 @@ class ScoredGraphs:
         if stored and not stored.is_outdated and stored.account_count >= MIN_ACCOUNT_COUNT:
             self._publish_snapshot(stored, source, model_version)
         self._derived_stores.loose_keys.mark_keys_as_loose(stored)
-        source = replace(source, features=model_version.policy.model.feature_names)
         if (latest := self.store.ingest(source, self._arrivals) or stored) is None:
             raise InputError(f"{source.accounts} and {source.transfers} have no complete file yet.")
         with locate_input_errors(source.accounts):

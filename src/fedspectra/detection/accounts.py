@@ -6,6 +6,7 @@ Each result describes the bank's present accounts table, so it is never added to
 import math
 from collections.abc import Callable, Collection
 from dataclasses import dataclass
+from statistics import mode
 
 from msgspec.structs import replace
 
@@ -15,10 +16,13 @@ from fedspectra.detection.window.matrices import compute_center, compute_spread,
 from fedspectra.protocol.base import Message
 from fedspectra.protocol.signature import (
     ACCOUNT_NAMES,
+    FEATURE_SCHEMA,
     FRAUD_LIST_ODDS,
     REVIEWED_FRAUD_LIST_ODDS,
     FaultKind,
     Signature,
+    find_schema_offsets,
+    shift_signature,
 )
 
 
@@ -103,7 +107,11 @@ class AccountDetector:
     """Tests accounts tables against the latest `signatures` of the parent version's banks."""
 
     def __init__(self, signatures: Collection[Signature]) -> None:
-        values = stack_signatures([*signatures, {}], ACCOUNT_NAMES)
+        # While the model changes, only banks with the same features are comparable.
+        self._schema = mode(
+            [each[FEATURE_SCHEMA] for each in signatures if FEATURE_SCHEMA in each] or [0.0]
+        )
+        values = stack_signatures([*filter(self._has_common_schema, signatures), {}], ACCOUNT_NAMES)
         centers, spreads = compute_center(values).ravel(), compute_spread(values).ravel()
         self._references = {
             name: (float(center), float(spread))
@@ -123,6 +131,8 @@ class AccountDetector:
         self, record: AccountRecord, scores: Signature, snapshot: int
     ) -> tuple[AccountRecord, list[Finding]]:
         """Return `record` after the `scores` of `snapshot`, and the findings that are alarmed."""
+        if offsets := find_schema_offsets(record.latest, scores):
+            record = replace(record, baseline=shift_signature(record.baseline, offsets))
         baseline, alarms, findings = dict(record.baseline), {}, []
         for test in ACCOUNT_TESTS:
             name = test.name
@@ -147,12 +157,16 @@ class AccountDetector:
                     first_snapshot=first_snapshot,
                 )
                 findings.append(finding)
-        latest = {name: scores[name] for name in ACCOUNT_NAMES if name in scores}
+        latest = {name: scores[name] for name in (*ACCOUNT_NAMES, FEATURE_SCHEMA) if name in scores}
         return replace(record, latest=latest, baseline=baseline, alarms=alarms), findings
+
+    def _has_common_schema(self, scores: Signature) -> bool:
+        return not self._schema or scores.get(FEATURE_SCHEMA, self._schema) == self._schema
 
     def _compute_level(self, test: AccountTest, record: AccountRecord, scores: Signature) -> float:
         references = [(record.baseline[test.name], 0.0)] if test.name in record.baseline else []
-        if test.name in self._references and test.name not in record.accepted_names:
+        is_compared = test.name not in record.accepted_names and self._has_common_schema(scores)
+        if test.name in self._references and is_compared:
             center, spread = self._references[test.name]
             references.append((center, max(spread, test.min_spread)))
         level = 0.0

@@ -12,7 +12,7 @@ from fedspectra.detection.reconciliation.statistics import RECONCILIATION_SOURCE
 from fedspectra.detection.state import BankState
 from fedspectra.detection.statistics import STATISTICS
 from fedspectra.detection.window.detector import WindowDetector
-from fedspectra.detection.window.record import WindowRecord, add_window
+from fedspectra.detection.window.record import WindowRecord, add_window, adopt_feature_schema
 from fedspectra.protocol.manifest import Contribution
 from fedspectra.protocol.signature import UNREPAIRED_SHARE
 
@@ -30,6 +30,8 @@ class SignatureDetector:
         self, banks: Sequence[BankState], contributions: Sequence[Contribution], version: int
     ) -> list[list[Finding]]:
         """Add each of `contributions` to its element of `banks`, and return the findings."""
+        for bank, contribution in zip(banks, contributions, strict=True):
+            bank.window = adopt_feature_schema(bank.window, contribution.scores)
         findings = [[each] for each in self._windows.assess_banks(banks, contributions, version)]
         for bank, contribution, own_findings in zip(banks, contributions, findings, strict=True):
             bank.accounts, account_findings = self._accounts.assess_bank(

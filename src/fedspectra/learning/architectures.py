@@ -23,6 +23,11 @@ def register_architecture(name: str, factory: NetworkFactory) -> None:
         raise ConfigurationError(f"architecture {name!r} is already registered; use another name")
 
 
+def is_installed(name: str) -> bool:
+    """Return whether `find_architecture` knows `name`."""
+    return name in _factories or name in entry_points(group=ENTRY_POINT_GROUP).names
+
+
 def find_architecture(name: str) -> NetworkFactory:
     """Return the registered factory `name`, or load it from an installed package's entry point."""
     if name not in _factories:

@@ -1,6 +1,8 @@
 """Compares epochs on the same data, by their held-out loss and their alert volume."""
 
 from collections.abc import Sequence
+from itertools import groupby
+from operator import attrgetter
 from typing import NamedTuple
 
 import numpy as np
@@ -41,7 +43,24 @@ class Assessment(NamedTuple):
 def assess_epochs(
     graph: Graph, examples: Examples | None, epochs: Sequence[Epoch]
 ) -> list[Assessment]:
-    """Return the assessment of each of `epochs`, which have one model, on the same inputs."""
+    """Return the assessment of each of `epochs`, on the same accounts.
+
+    Losses over different classes are not comparable, and are then left out.
+    """
+    assessments = [
+        assessment
+        for _, group in groupby(epochs, attrgetter("model"))
+        for assessment in _assess_model(graph, examples, [*group])
+    ]
+    if len({each.model.class_count for each in epochs}) > 1:
+        return [each._replace(losses=each.losses[:0]) for each in assessments]
+    return assessments
+
+
+def _assess_model(
+    graph: Graph, examples: Examples | None, epochs: Sequence[Epoch]
+) -> list[Assessment]:
+    """Return the assessments of `epochs`, which have one model and so share their inputs."""
     model = epochs[0].model
     networks = [instantiate_model(model, each.parameters).network for each in epochs]
     hop_count = networks[0].hop_count

@@ -17,6 +17,7 @@ NotificationEvent = Literal[
     "round_stalled",
     "replica_down",
     "version_held",
+    "model_unready",
 ]
 
 

@@ -40,6 +40,13 @@ ERROR_SUFFIX = ".error"
 UNREPAIRED_SHARE = "unrepaired_share"
 """In `repaired_scores`: the share of the faulty rows that the bank's repair does not correct."""
 
+FEATURE_SCHEMA = "feature_schema"
+"""Identifies the set of features that a signature is computed from."""
+_FEATURE_DEPENDENT_NAMES = (
+    *("feature_affinity", "feature_affinity.contrast", "partner_affinity", "account_affinity"),
+    *("silent_sender_excess", "label_separation", "constant_features", "binary_features"),
+)
+
 CONTRASTED_NAMES = ("feature_affinity", "reciprocity", "sender_activity", "receiver_activity")
 AFFINITY_NAMES = (
     *CONTRASTED_NAMES,
@@ -67,7 +74,7 @@ STATISTIC_NAMES = (
 )
 SIGNATURE_NAMES = (
     *STATISTIC_NAMES,
-    *("sampled_rows", "sampled_labels", "volume_origin"),
+    *("sampled_rows", "sampled_labels", "volume_origin", FEATURE_SCHEMA),
     *(
         name + ERROR_SUFFIX
         for name in (*_SAMPLED_NAMES, "silent_sender_excess", "constant_features")
@@ -110,6 +117,22 @@ def round_signature(scores: Signature) -> Signature:
         name: float(f"{value:.3g}") if name == "degree_laplacian" else round(value, 3) + 0.0
         for name, value in scores.items()
     }
+
+
+def find_schema_offsets(previous: Signature, scores: Signature) -> Signature:
+    """Return how far other features than those of `previous` have moved each of `scores`.
+
+    That is taken to be the whole change of the statistics that depend on the features.
+    """
+    if len({each[FEATURE_SCHEMA] for each in (previous, scores) if FEATURE_SCHEMA in each}) < 2:
+        return {}
+    names = previous.keys() & scores.keys() & {*_FEATURE_DEPENDENT_NAMES}
+    return {name: scores[name] - previous[name] for name in names}
+
+
+def shift_signature(scores: Signature, offsets: Signature) -> Signature:
+    """Return `scores` plus `offsets`, without the names that `scores` lacks."""
+    return {name: value + offsets.get(name, 0.0) for name, value in scores.items()}
 
 
 def check_reportable(account_count: int) -> None:

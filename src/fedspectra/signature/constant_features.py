@@ -1,12 +1,13 @@
 """Features that have stopped telling accounts apart."""
 
 import math
+import zlib
 
 import numpy as np
 
 from fedspectra.arrays import Int64Array
 from fedspectra.graph.version import Graph
-from fedspectra.protocol.signature import Signature
+from fedspectra.protocol.signature import FEATURE_SCHEMA, Signature
 from fedspectra.signature.sampling import choose_accounts
 
 SAMPLE_VALUE_COUNT = 1 << 18
@@ -39,6 +40,7 @@ def measure_constant_features(graph: Graph) -> Signature:
         "constant_features": _count_constant(varying_counts),
         "binary_features": _count_constant(other_counts),
         "constant_features.error": _STEP_ERROR * math.sqrt(uncertain_count),
+        FEATURE_SCHEMA: zlib.crc32("\n".join(sorted(graph.feature_names)).encode()) % 1_000_000,
     }
 
 

@@ -31,8 +31,13 @@ from fedspectra.tables.table import Table
 
 
 def iter_account_parts(paths: Iterable[Path], options: TableOptions) -> Iterator[pl.DataFrame]:
-    """Yield bounded batches of accounts. Every file must have the features of the first."""
-    return _iter_frames(create_accounts_table(list_parts(tuple(paths), options), options))
+    """Return `iter_account_batches` of the files at `paths`."""
+    return iter_account_batches(list_parts(tuple(paths), options), options)
+
+
+def iter_account_batches(parts: Sequence[Part], options: TableOptions) -> Iterator[pl.DataFrame]:
+    """Yield bounded batches of accounts. Every part must have the features of the first."""
+    return _iter_frames(create_accounts_table(parts, options))
 
 
 def create_accounts_table(
@@ -82,7 +87,7 @@ def create_label_options(options: TableOptions) -> TableOptions:
 
 def read_tables(source: BankSource) -> tuple[pl.DataFrame, pl.DataFrame]:
     """Return all accounts and all transfers of `source` in memory."""
-    accounts = _iter_frames(create_accounts_table(list_parts(source.accounts, source), source))
+    accounts = iter_account_batches(list_parts(source.accounts, source), source)
     return (
         _concatenate_batches(accounts),
         _concatenate_batches(iter_transfers(source.transfers, source)),

@@ -47,7 +47,13 @@ def encode_update(client_id, base_version, update=None):
 
 class Cluster:
     def __init__(
-        self, directory, banks, replica_count, round_options, parameters=INITIAL_PARAMETERS
+        self,
+        directory,
+        banks,
+        replica_count,
+        round_options,
+        parameters=INITIAL_PARAMETERS,
+        policy=None,
     ):
         self.directory = directory
         self.addresses = allocate_local_addresses(replica_count)
@@ -55,7 +61,7 @@ class Cluster:
         self.tasks = {}
         self._transports = {}
         rounds = RoundPolicy(**{"round_interval": 0.0, "min_contributors": 1, **round_options})
-        policy = Policy(
+        policy = policy or Policy(
             model=ModelSpec(feature_names=("x",)),
             training=TRAINING,
             rounds=rounds,

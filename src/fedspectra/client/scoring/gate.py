@@ -21,6 +21,7 @@ from fedspectra.client.model_cache import load_model_version, save_model_version
 from fedspectra.client.scoring.epochs import EpochStore
 from fedspectra.graph.version import Graph
 from fedspectra.kernels.threads import use_background_pool
+from fedspectra.learning.architectures import is_installed
 from fedspectra.learning.assessment import Verdict, assess_epochs, judge_candidate
 from fedspectra.learning.examples import Examples
 from fedspectra.protocol.errors import TrainingError
@@ -33,7 +34,8 @@ logger = logging.getLogger(__name__)
 _ACCEPTED, _PINNED = "accepted.bin", "pinned.bin"
 _REFERENCES = ("lowest-loss.bin", "most-alerts.bin")
 _FIRST_REFERENCE_VERSION = 15
-"""The alerts of earlier versions halve and double in healthy training."""
+"""The alerts of earlier versions halve and double in healthy training. That also applies to a new
+network for as many versions."""
 
 
 class Selection(NamedTuple):
@@ -58,6 +60,7 @@ class VersionGate:
     def __init__(self, state_directory: Path) -> None:
         self._state_directory, self._directory = state_directory, state_directory / "gate"
         self._epochs = EpochStore(state_directory)
+        self._versions: dict[str, tuple[object, ModelVersion | None]] = {}
 
     def select_version(
         self, graph: Graph, examples: Examples | None, latest: ModelVersion
@@ -66,10 +69,14 @@ class VersionGate:
 
         Versions are assessed on the bank's `graph` and its `examples`. Their epochs are stored.
         """
-        pinned, accepted = self._load_version(_PINNED), self._load_version(_ACCEPTED)
+        pinned, accepted = (
+            self._load_applicable_version(name, graph) for name in (_PINNED, _ACCEPTED)
+        )
         if pinned or (accepted and _is_same_version(accepted, latest)):
             self._epochs.get_epoch(graph, examples, pinned or latest)
             return Selection(pinned or latest, is_pinned=pinned is not None)
+        if accepted and (not _can_apply(latest, graph) or _is_network_untrained(latest, accepted)):
+            return Selection(accepted)
         with use_background_pool():  # A new part's scores are more urgent.
             objection, *are_best = self._judge_version(graph, examples, latest, accepted)
         if accepted and objection:
@@ -79,6 +86,8 @@ class VersionGate:
                 "anyway, run `fedspectra pin-version`, then `fedspectra unpin-version`."
             )
             return Selection(accepted, hold_message=message)
+        if accepted and accepted.policy.model != latest.policy.model:
+            are_best = [True, True]  # The earlier model's features can then leave the graph.
         try:
             self._save_version(latest, [*compress(_REFERENCES, are_best), _ACCEPTED])
         except OSError as error:  # A bank with a full disk still needs its scores.
@@ -90,6 +99,14 @@ class VersionGate:
         selected = self._load_version(_PINNED) or self._load_version(_ACCEPTED)
         return selected or load_model_version(self._state_directory)
 
+    def list_versions(self) -> list[ModelVersion]:
+        """Return the accepted and the pinned version, if they exist."""
+        return [*filter(None, map(self._load_version, (_ACCEPTED, _PINNED)))]
+
+    def accept_version(self, model_version: ModelVersion) -> None:
+        """Let `model_version` pass. Later versions are compared with it."""
+        self._save_version(model_version, [*_REFERENCES, _ACCEPTED])
+
     def pin_version(self, model_version: ModelVersion) -> None:
         """Select `model_version` until `unpin_version`. Later versions are compared with it."""
         self._save_version(model_version, [_PINNED])
@@ -97,7 +114,7 @@ class VersionGate:
     def unpin_version(self) -> ModelVersion | None:
         """End the pin, and return its version, or None if there was none."""
         if pinned := self._load_version(_PINNED):
-            self._save_version(pinned, [*_REFERENCES, _ACCEPTED])
+            self.accept_version(pinned)
         with suppress(FileNotFoundError):
             (self._directory / _PINNED).unlink()
             sync_directory(self._directory)
@@ -123,20 +140,22 @@ class VersionGate:
             if accepted is None:
                 raise
             return Verdict(str(error).rstrip("."))
-        if (
-            accepted is None
-            or accepted.version < max(_FIRST_REFERENCE_VERSION, latest.rollback_version)
-            or accepted.policy.model != latest.policy.model
-        ):
+        if accepted is None or _is_unconditional(latest, accepted):
             return Verdict(None, has_lowest_loss=True, has_most_alerts=True)
         for name in _REFERENCES:
-            epochs.append(
-                self._epochs.get_epoch(graph, examples, self._load_version(name) or accepted)
-            )
+            reference = self._load_applicable_version(name, graph) or accepted
+            epochs.append(self._epochs.get_epoch(graph, examples, reference))
         return judge_candidate(*assess_epochs(graph, examples, epochs))
 
     def _load_version(self, name: str) -> ModelVersion | None:
-        return load_model_version(self._directory, name)
+        revision = read_file_revision(self._directory / name)
+        if name not in self._versions or self._versions[name][0] != revision:
+            self._versions[name] = revision, load_model_version(self._directory, name)
+        return self._versions[name][1]
+
+    def _load_applicable_version(self, name: str, graph: Graph) -> ModelVersion | None:
+        model_version = self._load_version(name)
+        return model_version if model_version and _can_apply(model_version, graph) else None
 
     def _save_version(self, model_version: ModelVersion, names: list[str]) -> None:
         model_version = replace(model_version, entry=None, members={})
@@ -144,6 +163,22 @@ class VersionGate:
             create_directory(self._directory, 0o700)
             for name in names:
                 save_model_version(self._directory, model_version, name)
+
+
+def _can_apply(model_version: ModelVersion, graph: Graph) -> bool:
+    model = model_version.policy.model
+    return {*model.feature_names} <= {*graph.feature_names} and is_installed(model.architecture)
+
+
+def _is_unconditional(latest: ModelVersion, accepted: ModelVersion) -> bool:
+    return accepted.version < max(_FIRST_REFERENCE_VERSION, latest.rollback_version)
+
+
+def _is_network_untrained(latest: ModelVersion, accepted: ModelVersion) -> bool:
+    """Return whether `latest` has another network, which is too recent to replace `accepted`."""
+    is_new = not latest.policy.model.has_same_network(accepted.policy.model)
+    is_recent = latest.version <= accepted.version + _FIRST_REFERENCE_VERSION
+    return is_new and is_recent and not _is_unconditional(latest, accepted)
 
 
 def _is_same_version(first: ModelVersion, second: ModelVersion) -> bool:

@@ -35,21 +35,26 @@ class ScoringLoops:
         self, graphs: ScoredGraphs, get_latest_version: Callable[[], ModelVersion | None]
     ) -> NoReturn:
         """Pass each new version through the gate, and follow the bank's pin."""
-        judged_version, revision, due_at = None, None, 0.0
+        judged_version, due_at = None, 0.0
+        judged_inputs: object = None
         while True:
             await asyncio.sleep(_CHECK_INTERVAL)
             latest, newest = get_latest_version(), graphs.get_newest()
             if latest is None or newest is None or newest[0].is_outdated:
                 continue
-            started_at, new_revision = time.monotonic(), self._gate.read_revision()
-            if new_revision.pinned == revision and (
-                latest is judged_version or started_at < due_at
-            ):
+            # `model_problem` ends when a missing architecture is installed.
+            inputs = (
+                self._gate.read_revision().pinned,
+                newest[0].feature_names,
+                self._health.model_problem,
+            )
+            started_at = time.monotonic()
+            if inputs == judged_inputs and (latest is judged_version or started_at < due_at):
                 continue
             select_version = partial(self._gate.select_version, *newest, latest)
             if selection := await self._steps.run_step("gate", select_version):
                 self._record_selection(selection, latest)
-                judged_version, revision = latest, new_revision.pinned
+                judged_version, judged_inputs = latest, inputs
                 idle_seconds = _IDLE_FACTOR * (time.monotonic() - started_at)
                 due_at = time.monotonic() + min(idle_seconds, _MAX_IDLE_SECONDS)
             else:

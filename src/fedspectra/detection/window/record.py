@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from fedspectra.protocol.base import Message
 from fedspectra.protocol.evidence import APPEND_SOURCE
 from fedspectra.protocol.manifest import Contribution
-from fedspectra.protocol.signature import FaultKind, Signature
+from fedspectra.protocol.signature import FaultKind, Signature, find_schema_offsets, shift_signature
 
 HISTORY_LENGTH = 5
 VOLUME = "relative_volume"
@@ -50,6 +50,14 @@ class WindowRecord(Message, frozen=True, kw_only=True, omit_defaults=True):
 def has_new_window(record: WindowRecord, contribution: Contribution) -> bool:
     """Return whether `contribution` describes a window that `record` does not have yet."""
     return "accounts" in contribution.scores and contribution.snapshot_id != record.snapshot_id
+
+
+def adopt_feature_schema(record: WindowRecord, scores: Signature) -> WindowRecord:
+    """Return `record` as if its windows had had the features of the window with `scores`."""
+    if "accounts" not in scores or not (offsets := find_schema_offsets(record.latest, scores)):
+        return record
+    history = tuple(shift_signature(each, offsets) for each in record.history)
+    return replace(record, latest=shift_signature(record.latest, offsets), history=history)
 
 
 def add_window(record: WindowRecord, contribution: Contribution, version: int) -> WindowRecord:

@@ -1,0 +1,116 @@
+"""Which models the bank can apply, and so which features it ingests, while the model changes."""
+
+import logging
+from dataclasses import replace
+from pathlib import Path
+
+import msgspec
+
+from fedspectra.client.model_cache import load_model_version
+from fedspectra.client.scored_graphs import ScoredGraphs
+from fedspectra.client.scoring.gate import VersionGate
+from fedspectra.learning.architectures import find_architecture
+from fedspectra.protocol.errors import ConfigurationError, InputError
+from fedspectra.protocol.model import ModelSpec
+from fedspectra.protocol.update import ModelVersion
+from fedspectra.tables import BankSource, list_parts
+from fedspectra.tables.reader import iter_account_batches
+
+logger = logging.getLogger(__name__)
+
+
+class ModelReadiness:
+    """Ingests the features of the latest model, and of each that the gate still applies.
+
+    A bank that cannot apply the latest model continues with the last one that it could.
+    """
+
+    def __init__(self, state_directory: Path) -> None:
+        self._gate = VersionGate(state_directory)
+        self._usable_version = load_model_version(state_directory)
+        self._unusable_model: ModelSpec | None = None
+        self._checks: dict[tuple[str, ...], tuple[object, str | None]] = {}
+        """By added features: the parts that they were read from, and the error."""
+        self.ready_proposal: int | None = None
+        """The `version` of the latest proposal, if the bank is ready for it."""
+        self.problem: str | None = None
+        """What the bank lacks for the latest model, or else for the proposed one."""
+
+    def ingest_files(self, graphs: ScoredGraphs, source: BankSource, latest: ModelVersion) -> None:
+        """Ingest `source` into `graphs`, under the `latest` version that the bank has received."""
+        stored = graphs.current.graph.feature_names if graphs.current else None
+        versions = [latest, *self._gate.list_versions(), *filter(None, [self._usable_version])]
+        models = dict.fromkeys(each.policy.model for each in versions)
+        # With a single model, the ingest itself reports what is missing.
+        problems = {
+            each: self._find_problem(each, source, stored or ()) if len(models) > 1 else None
+            for each in models
+        }
+        usable = next((each for each in versions if not problems[each.policy.model]), latest)
+        self._unusable_model = None if usable is latest else latest.policy.model
+        if usable is not latest and not self._gate.list_versions():
+            self._gate.accept_version(usable)
+        self._usable_version = usable
+        applied = (each.policy.model for each in (usable, *self._gate.list_versions()))
+        names = {
+            name: None for each in applied if not problems.get(each) for name in each.feature_names
+        }
+        try:
+            graphs.ingest_snapshot(source, self.substitute_model(latest), tuple(names))
+        finally:
+            self._check_proposal(latest, problems[latest.policy.model], source, tuple(names))
+
+    def substitute_model(self, latest: ModelVersion) -> ModelVersion:
+        """Return `latest`, with the model of the last ingest if that is another one."""
+        usable = self._usable_version
+        if usable is None or usable.policy.model == latest.policy.model:
+            return latest
+        return replace(
+            latest,
+            policy=msgspec.structs.replace(latest.policy, model=usable.policy.model),
+            parameters=usable.parameters,
+            averaged_parameters=usable.averaged_parameters,
+        )
+
+    def can_train(self, latest: ModelVersion) -> bool:
+        """Return False if the last ingest has found that the bank cannot apply `latest`."""
+        return latest.policy.model != self._unusable_model
+
+    def _check_proposal(
+        self, latest: ModelVersion, problem: str | None, source: BankSource, stored: tuple[str, ...]
+    ) -> None:
+        """Set `ready_proposal` and `problem`, given the `problem` of the model of `latest`."""
+        proposal, message = latest.policy.proposal, None
+        proposal_problem = self._find_problem(proposal.model, source, stored) if proposal else None
+        self.ready_proposal = proposal.version if proposal and not proposal_problem else None
+        if problem:
+            message = (
+                "the consortium's model has changed. This bank keeps the scores of its earlier "
+                f"one, and does not train, until this is corrected: {problem}"
+            )
+        elif proposal_problem:
+            message = f"this bank is not ready for the consortium's next model: {proposal_problem}"
+        if message and message != self.problem:
+            logger.warning("%s", message)
+        self.problem = message
+
+    def _find_problem(
+        self, model: ModelSpec, source: BankSource, stored: tuple[str, ...]
+    ) -> str | None:
+        """Return what keeps a bank whose graph has the `stored` features from applying `model`."""
+        try:
+            find_architecture(model.architecture)
+            if not (added := tuple(sorted({*model.feature_names} - {*stored}))):
+                return None
+            source = msgspec.structs.replace(source, features=added)
+            parts = list_parts(source.accounts, source)
+        except (ConfigurationError, InputError) as error:
+            return str(error)
+        if self._checks.get(added, (None,))[0] != parts:
+            try:
+                for _ in iter_account_batches(parts, source):
+                    pass
+                self._checks[added] = parts, None
+            except InputError as error:
+                self._checks[added] = parts, str(error)
+        return self._checks[added][1]
