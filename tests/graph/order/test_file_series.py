@@ -71,8 +71,8 @@ def test_changed_value_of_a_compacted_review_applies_or_conflicts(bank):
 @pytest.mark.parametrize("counts", [(5, 5, 5), (3, 8, 16), (6, 5, 4)])
 def test_override_with_the_date_of_a_new_export_applies_or_conflicts(bank, pattern, counts):
     job, exports, overrides = Job(bank, "labels", 0), [], []
-    for day, count in enumerate(counts):
-        exports.append(job.deliver_rows(pattern.format("export", day), create_values(40 + day)))
+    for day, count in enumerate(counts, 1):
+        exports.append(job.deliver_rows(pattern.format("export", day), create_values(39 + day)))
         job.check_decided_values()
         values = dict.fromkeys(range(count), 0)
         overrides.append(job.deliver_rows(pattern.format("overrides", day), values))

@@ -5,7 +5,7 @@ import pytest
 from tests.support.graph.random_histories import KINDS, History
 
 
-@pytest.mark.parametrize("seed", [*range(6 * len(KINDS)), 11005, 11695, 11711])
+@pytest.mark.parametrize("seed", [*range(6 * len(KINDS)), 11005, 11695, 11711, 40109])
 def test_history_matches_its_model(tmp_path, seed):
     assert History(tmp_path, seed).check_history()["ingests"]
 

@@ -164,10 +164,9 @@ def _find_name_conflicts(
     is_rewritten |= pl.col("overwritten_at") > arrival  # Also in another shard of its version.
     is_rewritten &= (rival_arrival > arrival) & ~pl.col("is_restored_right")
     is_restarted = pl.col("may_follow_restart_right") & ~pl.col("may_follow_restart")
-    reused = pairs.filter(
-        pl.col("rank_right") != pl.col("rank"),
-        is_rewritten | (is_restarted & (rival_arrival >= arrival)),
-    )
+    # The winner's own arrival can be that of a copy in place, so it is only an upper bound.
+    is_restarted &= rival_arrival >= pl.max_horizontal("introduced", "first_arrival")
+    reused = pairs.filter(pl.col("rank_right") != pl.col("rank"), is_rewritten | is_restarted)
     # A new file has won by its arrival, but its name can mean that it is late.
     readings = parts.select("part", "readings")
     late = (
