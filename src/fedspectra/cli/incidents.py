@@ -33,7 +33,7 @@ def print_incidents(
     reports = call_operator(kit_directory, timeout, lambda operator: operator.get_incidents())
     if incident_id is None:
         reports = [report for report in reports if not only_open or report.ended_at is None]
-        print(msgspec.json.encode(reports).decode() if as_json else _format_table(reports))
+        print(msgspec.json.encode(reports).decode() if as_json else format_incidents(reports))
     elif report := next((each for each in reports if each.incident_id == incident_id), None):
         print(msgspec.json.encode(report).decode() if as_json else format_report(report))
     else:
@@ -53,7 +53,8 @@ def acknowledge_incident(
     print(f"Acknowledged {incident_id}.")
 
 
-def _format_table(reports: "list[IncidentReport]") -> str:
+def format_incidents(reports: "list[IncidentReport]") -> str:
+    """Return `reports` as a table."""
     from fedspectra.detection.incident_reports import format_incident_time
 
     rows = [("Incident", "Kind", "Rate", "Started", "Detected", "Ended", "Acknowledged")] + [

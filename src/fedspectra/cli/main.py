@@ -12,6 +12,7 @@ from typing import Annotated
 import typer
 
 from fedspectra.cli import (
+    backtest,
     bank,
     consortium,
     coordinator,
@@ -40,6 +41,7 @@ app = typer.Typer(
 app.command("demo")(simulation.run_demo)
 app.command("simulate")(simulation.simulate_dataset)
 app.command("inspect")(bank.inspect_files)
+app.command("backtest")(backtest.backtest_bank)
 app.command("client")(bank.start_client)
 app.command("predict")(scores.predict_accounts)
 # An account id may be negative.

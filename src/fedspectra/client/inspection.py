@@ -1,7 +1,9 @@
 """The offline check of a bank's files."""
 
 import tempfile
+import time
 from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 import msgspec
@@ -10,13 +12,20 @@ import polars as pl
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from fedspectra.client.coverage import find_gaps
 from fedspectra.client.source_totals import TotalsSummary, summarize_totals
+from fedspectra.detection.incident_reports import create_reports
+from fedspectra.detection.offline import create_empty_contribution, decide_round
+from fedspectra.detection.state import DetectorState
 from fedspectra.graph.store import GraphStore
 from fedspectra.graph.transfers import ALL_COLUMNS, ROUTING_COLUMNS
 from fedspectra.graph.version import Graph
 from fedspectra.protocol.errors import InputError
+from fedspectra.protocol.notification import IncidentReport
+from fedspectra.protocol.policy import WeightingPolicy
 from fedspectra.protocol.signature import Signature
 from fedspectra.signature import compute_signature, find_suspect_rows
+from fedspectra.signature.feed.schedule import FeedSchedule
 from fedspectra.tables import BankSource, Listing, Url, list_location
 from fedspectra.tables.compression import has_content
 from fedspectra.tables.id_format import derive_id_format
@@ -55,24 +64,23 @@ class Inspection(msgspec.Struct, frozen=True, kw_only=True):
     suggestions: list[str]
     """Lines for `[input]` that declare a meaning which the files leave open, with comments."""
     control_totals: TotalsSummary | None
+    incident: IncidentReport | None
+    """The one that these files would open as the bank's first snapshot."""
+    improvements: list[str]
+    """Advice on the columns and settings with which the detector would see more."""
 
 
-def inspect_source(source: BankSource, state_directory: Path | None = None) -> Inspection:
-    """Ingest `source` into a temporary store, exactly as the client does, and describe it.
-
-    The order in which rows have arrived is read from the client's `state_directory`, if given.
-    """
-    tables = {
-        name: _detach_spool(getattr(source, name))
-        for name in ("accounts", "transfers", "labels", "control_totals")
-    }
-    source = replace(source, **tables)
-    order_directory = state_directory / "row-order" if state_directory else None
-    with tempfile.TemporaryDirectory(prefix="fedspectra-inspect-") as directory:
-        store = GraphStore(Path(directory), order_directory, saves_order=False)
-        graph = store.ingest(replace(source, is_final=True))
-        if graph is None:
-            raise InputError(f"{source.accounts} and {source.transfers} have no complete file.")
+def inspect_source(
+    source: BankSource,
+    state_directory: Path | None = None,
+    feed: FeedSchedule | None = None,
+    is_matching: bool = False,
+    policy: WeightingPolicy | None = None,
+) -> Inspection:
+    """Describe the result of `ingest_temporarily`, for a client with the other settings."""
+    source = detach_spools(source)
+    with ingest_temporarily(source, state_directory) as (store, graph):
+        scores = compute_signature(graph)
         locations = filter(None, (source.accounts, source.transfers, source.labels))
         listings = [list_location(each, source, may_be_empty=True) for each in locations]
         _check_deletion_columns(source, listings)
@@ -87,7 +95,7 @@ def inspect_source(source: BankSource, state_directory: Path | None = None) -> I
                 name.replace("_key", "_id")
                 for name in filter(graph.has_column, ALL_COLUMNS + ROUTING_COLUMNS)
             ],
-            scores=compute_signature(graph),
+            scores=scores,
             suspect_rows={
                 reason: _summarize_rows(graph, rows)
                 for reason, rows in find_suspect_rows(graph).items()
@@ -97,11 +105,45 @@ def inspect_source(source: BankSource, state_directory: Path | None = None) -> I
             skipped_files={name: reason for each in listings for name, reason in each.skipped},
             control_totals=summarize_totals(graph, source),
             suggestions=[*_suggest_settings(graph, source)],
+            incident=assess_window("bank", graph, scores, policy or WeightingPolicy()),
+            improvements=[*find_gaps(graph, source, feed or FeedSchedule(), is_matching).values()],
         )
 
 
+@contextmanager
+def ingest_temporarily(
+    source: BankSource, state_directory: Path | None
+) -> Iterator[tuple[GraphStore, Graph]]:
+    """Yield a temporary store and its snapshot of `source`, which is read as the client does.
+
+    The order in which rows have arrived is read from the client's `state_directory`, if given.
+    """
+    order_directory = state_directory / "row-order" if state_directory else None
+    with tempfile.TemporaryDirectory(prefix="fedspectra-inspect-") as directory:
+        store = GraphStore(Path(directory), order_directory, saves_order=False)
+        graph = store.ingest(replace(source, is_final=True))
+        if graph is None:
+            raise InputError(f"{source.accounts} and {source.transfers} have no complete file.")
+        yield store, graph
+
+
+def assess_window(
+    bank_id: str, graph: Graph, scores: Signature, policy: WeightingPolicy
+) -> IncidentReport | None:
+    """Return the incident that the signature `scores` of a bank's first `graph` opens, if any."""
+    contribution = create_empty_contribution(bank_id, graph.account_count, 0)
+    contribution = replace(contribution, scores=scores, snapshot_id=graph.snapshot_id)
+    _, (entry,) = decide_round(DetectorState(), policy, 0, [contribution])
+    return next(iter(create_reports(entry, time.time())), None)
+
+
+def detach_spools(source: BankSource) -> BankSource:
+    """Return `source` with temporary spools, so that the client's state is not changed."""
+    names = ("accounts", "transfers", "labels", "control_totals")
+    return replace(source, **{name: _detach_spool(getattr(source, name)) for name in names})
+
+
 def _detach_spool(location: object) -> object:
-    """Return `location` with temporary spools, so that the client's state is not changed."""
     if isinstance(location, tuple):
         return tuple(map(_detach_spool, location))
     return replace(location, spool_directory=None) if isinstance(location, Url) else location

@@ -1,0 +1,82 @@
+"""When each of a bank's stored transfers would have reached a running client."""
+
+import math
+from typing import NamedTuple
+
+import numpy as np
+
+from fedspectra.arrays import Float64Array, Int64Array
+from fedspectra.graph.version import Graph
+from fedspectra.protocol.evidence import SLOT_SECONDS
+from fedspectra.signature.feed.schedule import FeedSchedule
+from fedspectra.signature.stream.slots import (
+    DAY_SECONDS,
+    estimate_times,
+    find_extent,
+    find_history_extent,
+    is_calendar_time,
+)
+
+HISTORY_SECONDS = 7 * DAY_SECONDS
+"""The rows that only form the baseline. That is at most half of the files' time span."""
+_MAX_DELIVERY_SECONDS = 2 * DAY_SECONDS
+"""Without `export_interval`, a part whose rows span more is an archive of many deliveries."""
+_MAX_PROBE_COUNT = 1 << 20
+
+
+class Deliveries(NamedTuple):
+    """The steps of a replay."""
+
+    order: Int64Array
+    """The graph's rows, in the order of their delivery."""
+    stops: Int64Array
+    """The number of delivered rows after each step."""
+    start_time: int
+    """The Unix time of step 0."""
+
+
+def plan_deliveries(graph: Graph, schedule: FeedSchedule) -> Deliveries:
+    """Return the deliveries of `graph`, whose timestamps must be instants or dates.
+
+    A part arrives with its last row that is not future-dated, so it keeps its late rows. An archive
+    is cut by timestamp at each `export_interval`, by default at each step.
+    """
+    timestamps = graph.get_column("timestamp")
+    probes = timestamps[:: len(timestamps) // _MAX_PROBE_COUNT + 1]
+    probes = np.sort(probes[is_calendar_time(probes)])
+    resolution = DAY_SECONDS if graph.time_kind == "date" else SLOT_SECONDS
+    first_time, last_time = find_history_extent(probes, resolution)
+    arrivals = _estimate_arrivals(graph, schedule, first_time)
+    history_seconds = min(HISTORY_SECONDS, (last_time - first_time) / 2)
+    start_time = SLOT_SECONDS * math.ceil((first_time + history_seconds) / SLOT_SECONDS)
+    # The history must end with a delivery, as at the start of a client.
+    start_time = SLOT_SECONDS * math.ceil(
+        arrivals.max(where=arrivals <= start_time, initial=arrivals.min()) / SLOT_SECONDS
+    )
+    # Future-dated rows of an archive were delivered at an unknown time before its end.
+    arrivals[timestamps > last_time + resolution + _MAX_DELIVERY_SECONDS] = start_time
+    steps = np.ceil((arrivals - start_time) / SLOT_SECONDS).clip(0).astype(np.uint32)
+    return Deliveries(steps.argsort(kind="stable"), np.bincount(steps).cumsum(), start_time)
+
+
+def _estimate_arrivals(graph: Graph, schedule: FeedSchedule, default_time: float) -> Float64Array:
+    """Return the Unix time at which each row of `graph` arrives."""
+    interval = schedule.export_interval or SLOT_SECONDS
+    max_span = 2 * interval + schedule.allowed_lateness
+    max_span = max_span if schedule.export_interval else _MAX_DELIVERY_SECONDS
+    day_length = DAY_SECONDS * (graph.time_kind == "date")
+    arrivals = np.empty(graph.row_count)
+    parts_by_end: dict[float, list[slice]] = {}
+    for part in graph.transfer_parts:
+        rows = slice(part.start, part.stop)
+        if part.stop > part.start:
+            times = estimate_times(graph.get_column("timestamp")[rows], default_time)
+            first_time, default_time = find_extent(np.sort(times))
+            if default_time - first_time > max_span + day_length:
+                arrivals[rows] = np.ceil((times + day_length) / interval) * interval
+            else:
+                parts_by_end.setdefault(default_time, []).append(rows)
+    for end, parts in parts_by_end.items():
+        for number, rows in enumerate(parts, 1):
+            arrivals[rows] = end + day_length * number / len(parts)
+    return arrivals

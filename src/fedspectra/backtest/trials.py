@@ -1,0 +1,109 @@
+"""Injects faults into a replay, from a checkpoint on. Each trial runs in a worker process."""
+
+import os
+from dataclasses import dataclass, field
+from functools import cache
+from pathlib import Path
+
+import msgspec
+import numpy as np
+import polars as pl
+
+from fedspectra.arrays import Int64Array
+from fedspectra.backtest.faults import FAULTS
+from fedspectra.backtest.replay import BankReplay
+from fedspectra.backtest.shared_graph import load_checkpoint, open_shared_graph
+from fedspectra.detection.offline import decide_round
+from fedspectra.detection.state import DetectorState
+from fedspectra.graph.ingest.batches import KEY_COLUMNS
+from fedspectra.graph.version import Graph
+from fedspectra.kernels.threads import set_thread_count
+from fedspectra.protocol.evidence import SLOT_SECONDS
+from fedspectra.protocol.manifest import Contributor
+from fedspectra.protocol.policy import WeightingPolicy
+from fedspectra.protocol.signature import FaultKind
+
+_ROLES = {column: role for role, column in KEY_COLUMNS.items()}
+_BATCH_STEP_COUNT = 12
+"""A fault is injected into the rows of this many steps at once."""
+
+
+@dataclass
+class Run:
+    """A bank that is alone in its consortium."""
+
+    bank: BankReplay
+    policy: WeightingPolicy
+    state: DetectorState = field(default_factory=DetectorState)
+    entry: Contributor | None = None
+
+    def run_round(self, stop: int) -> Contributor:
+        """Deliver the rows before `stop` in the next step, and return the decision."""
+        contribution = self.bank.run_step(stop, self.entry)
+        self.state, (entry,) = decide_round(self.state, self.policy, self.bank.step, [contribution])
+        self.entry = entry
+        return entry
+
+
+class Trial(msgspec.Struct, frozen=True):
+    """One fault at one rate, from the Unix time `started_at` on."""
+
+    rate: float
+    started_at: int
+    delay_seconds: int | None
+    """Until the bank is flagged. None if the fault is missed."""
+    diagnosis: FaultKind | None
+
+
+def start_worker() -> None:
+    """Prepare this process for trials, which leave the cores to the replay of the real rows."""
+    set_thread_count(1)
+    os.nice(10)
+
+
+def run_trials(checkpoint: Path, name: str, stops: Int64Array, started_at: int) -> list[Trial]:
+    """Return a trial of the fault `name` at each of its rates, down to the first that is missed.
+
+    Args:
+        checkpoint: The file of a `Run`, beside those of the shared graph.
+        stops: The true number of rows at the checkpoint, and after each further step.
+        started_at: The Unix time of the checkpoint.
+    """
+    trials = []
+    for rate in FAULTS[name].rates:
+        graph = open_shared_graph(checkpoint.parent)
+        trials.append(_run_trial(graph, checkpoint, name, rate, stops, started_at))
+        if trials[-1].delay_seconds is None:
+            break
+    return trials
+
+
+def _run_trial(
+    graph: Graph, checkpoint: Path, name: str, rate: float, stops: Int64Array, started_at: int
+) -> Trial:
+    run: Run = load_checkpoint(checkpoint, graph)
+    run.bank.unindexed_start = stop = int(stops[0])
+    true_columns, own_nodes = (
+        _open_true_graph(checkpoint.parent).storage.columns,
+        pl.Series(graph.account_nodes),
+    )
+    for first in range(0, len(stops) - 1, _BATCH_STEP_COUNT):
+        bounds = stops[first : first + _BATCH_STEP_COUNT + 1]
+        rows = pl.DataFrame(
+            {
+                _ROLES.get(key, key): each[bounds[0] : bounds[-1]]
+                for key, each in true_columns.items()
+            }
+        ).with_columns(step=np.arange(len(bounds) - 1).repeat(np.diff(bounds)))
+        rows = FAULTS[name].inject(rows, own_nodes, rate, int(bounds[0]))
+        rows = rows.sort("step", maintain_order=True)
+        for key, column in graph.storage.columns.items():
+            column[stop : stop + len(rows)] = rows[_ROLES.get(key, key)].to_numpy()
+        row_counts = np.bincount(rows["step"], minlength=len(bounds) - 1).tolist()
+        for step, row_count in enumerate(row_counts, first + 1):
+            if diagnosis := run.run_round(stop := stop + row_count).diagnosis:
+                return Trial(rate, started_at, SLOT_SECONDS * step, diagnosis.kind)
+    return Trial(rate, started_at, None, None)
+
+
+_open_true_graph = cache(open_shared_graph)

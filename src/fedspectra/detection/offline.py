@@ -1,0 +1,59 @@
+"""The detector without a coordinator, for `inspect`, `backtest` and the benchmarks."""
+
+from collections.abc import Sequence
+
+import msgspec
+
+from fedspectra.detection.detector import Detector
+from fedspectra.detection.state import DetectorState
+from fedspectra.protocol.manifest import Contribution, Contributor
+from fedspectra.protocol.model import ValidationMetrics
+from fedspectra.protocol.policy import WeightingPolicy
+from fedspectra.protocol.wire import RELEASE
+
+
+def create_empty_contribution(client_id: str, account_count: int, version: int) -> Contribution:
+    """Return a contribution to `version` that has neither scores nor evidence."""
+    return Contribution(
+        client_id=client_id,
+        update_id="",
+        update_digest="",
+        base_version=version,
+        graph_version="",
+        account_count=account_count,
+        snapshot=version + 1,
+        snapshot_id="",
+        scores={},
+        repaired_scores=None,
+        update_norm=1.0,
+        validation=ValidationMetrics(),
+        release=RELEASE,
+    )
+
+
+def decide_round(
+    state: DetectorState,
+    policy: WeightingPolicy,
+    version: int,
+    contributions: Sequence[Contribution],
+) -> tuple[DetectorState, list[Contributor]]:
+    """Return the state of `version`, and the entry of each of `contributions`, equally weighted."""
+    detector = Detector(state, policy, version)
+    pairs = [*zip(contributions, detector.decide_contributions(contributions), strict=True)]
+    entries = [
+        Contributor(
+            **msgspec.structs.asdict(contribution),
+            suspicion=decision.suspicion,
+            flagged=decision.diagnosis is not None,
+            diagnosis=decision.diagnosis,
+            trust=decision.trust,
+            staleness_discount=1.0,
+            clip_factor=1.0,
+            weight=1 / len(pairs),
+            cursors=decision.bank.cursors,
+            incidents=decision.bank.incidents,
+        )
+        for contribution, decision in pairs
+    ]
+    banks = {contribution.client_id: decision.bank for contribution, decision in pairs}
+    return detector.advance_state(banks, ()), entries
