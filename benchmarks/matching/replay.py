@@ -8,11 +8,11 @@ import numpy as np
 import polars as pl
 
 from benchmarks.matching.network import MatchingNetwork
-from benchmarks.stream_detection.bank import _Snapshot
 from benchmarks.stream_detection.evaluation import _remove_scores
 from benchmarks.stream_detection.generators import Locations, load_feeds
 from benchmarks.stream_detection.replay import BankRun, decide_consortium, replay_consortium
 from benchmarks.stream_detection.summary import collect_outcomes, describe_events
+from fedspectra.backtest.replay import ReplayedSnapshot
 from fedspectra.detection.matching_statistics import (
     MATCHING_SOURCE,
     UNMATCHED_ROWS,
@@ -37,7 +37,8 @@ class SnapshotSeries:
         self.parts = tuple(TransferPart(str(step), str(step), *each) for step, each in bounds)
 
     def get_snapshot(self, step: int) -> Graph:
-        return _Snapshot(self._graph, step, self.parts[: step + 1], self._graph.account_count)
+        graph, parts = self._graph, self.parts[: step + 1]
+        return ReplayedSnapshot(graph, step, parts, graph.account_count, graph.row_count)
 
 
 def replay_matching(arguments: argparse.Namespace, consortium) -> tuple[dict, list[str], dict]:

@@ -9,51 +9,19 @@ import polars as pl
 
 import fedspectra.signature
 from benchmarks.stream_detection.feeds import Feed
+from fedspectra.backtest.replay import BankReplay
 from fedspectra.graph.build import build_graph
-from fedspectra.graph.transfers import TransferPart
 from fedspectra.graph.version import Graph
 from fedspectra.protocol.base import compute_digest
-from fedspectra.protocol.evidence import SLOT_SECONDS, SLOTS_PER_DAY, STREAM_SOURCE, FeedStatus
+from fedspectra.protocol.evidence import SLOTS_PER_DAY, FeedStatus
 from fedspectra.protocol.manifest import Contribution, Contributor
-from fedspectra.protocol.model import ValidationMetrics
 from fedspectra.protocol.totals import ControlTotals
-from fedspectra.protocol.wire import RELEASE
 from fedspectra.signature.compute import compute_signature, create_volume_origin
-from fedspectra.signature.feed.schedule import FeedObservation
-from fedspectra.signature.source_totals.checker import SourceTotalsChecker
-from fedspectra.signature.stream.store import StreamStore
 from fedspectra.signature.totals import build_timeline, count_totals
 from fedspectra.system.files import write_atomically
 
 SIGNATURE_PERIOD = SLOTS_PER_DAY // 2
 """Steps between two signatures: about a client's period for a window of 28 days."""
-
-
-class _Snapshot(Graph):
-    """The first `parts` of a graph that has all rows, which is far cheaper than an append."""
-
-    def __init__(
-        self, graph: Graph, step: int, parts: tuple[TransferPart, ...], account_count: int
-    ) -> None:
-        vars(self).update(vars(graph), time_kind=graph.time_kind, transfer_parts=parts)
-        self.snapshot, self.snapshot_id = step + 1, f"{step + 1:08x}"
-        self.row_count = self.snapshot_row_count = self.transfer_count = parts[-1].stop
-        self.new_row_start, self.account_count = parts[-1].start, account_count
-
-    def count_shared_rows(self, earlier: Graph) -> int:
-        return earlier.row_count if earlier.snapshot < self.snapshot else 0
-
-
-class _VolatileStreamStore(StreamStore):
-    """A store that writes no files, and fits its baseline before it returns."""
-
-    scans_in_background = False
-
-    def __init__(self) -> None:
-        super().__init__(Path(__file__).with_name("absent-directory"))
-
-    def _write_log(self, snapshot: Graph) -> None:
-        pass
 
 
 class ReplayedBank:
@@ -65,59 +33,28 @@ class ReplayedBank:
 
     def __init__(self, feed: Feed, members: dict[str, tuple[str, ...]]) -> None:
         rows = feed.transfers.drop("step")
-        self._graph = build_graph(feed.account_ids.to_frame("account_id"), rows)
+        graph = build_graph(feed.account_ids.to_frame("account_id"), rows)
+        self._replay = BankReplay(
+            feed.bank_id, graph, round(feed.start_time), feed.schedule, feed.source_totals
+        )
         self._signatures, self._stops = _load_signatures(feed), feed.list_part_stops()
         self.feed = replace(feed, account_ids=pl.Series(), transfers=pl.DataFrame(), accounts=None)
-        self._members, self._store = members, _VolatileStreamStore()
-        self._parts, self._timeline = (), None
-        self._totals_request = self._totals = self._report = None
-        self._checker = SourceTotalsChecker(feed.schedule.allowed_lateness)
-        self._signature_fields = {"scores": {}, "snapshot_id": ""}
+        self._members = members
+        self._timeline = self._totals_request = self._totals = None
+        self._signature_fields = {}
 
     def run_step(
         self, step: int, entry: Contributor | None
     ) -> tuple[Contribution, ControlTotals | None]:
         """Ingest the part of `step`, and return the update. `entry` is that of the last round."""
-        start = self._stops[step - 1] if step else 0
-        parts = (*self._parts, TransferPart(str(step), str(step), start, self._stops[step]))
-        # After the first append, an empty part changes nothing, and most of a small bank's are.
-        if is_ingested := step <= 1 or self._stops[step] > start:
-            self._parts = parts
         counts = self.feed.account_counts
-        account_count = counts[step] if counts else self._graph.account_count
-        self.snapshot = snapshot = _Snapshot(self._graph, step, parts, account_count)
-        incidents, cursors = (entry.incidents, entry.cursors) if entry else (None, {})
-        cursor = cursors.get(STREAM_SOURCE)
-        time = round(self.feed.start_time) + SLOT_SECONDS * step
-        observation = FeedObservation(time, time if step else None, None, self.feed.schedule)
-        if is_ingested or self._store.has_settled_export(time):
-            self._report = self._store.record_snapshot(snapshot, incidents, cursor, observation)
-        report = self._report
+        contribution = self._replay.run_step(self._stops[step], entry, counts and counts[step])
+        self.snapshot = self._replay.snapshot
         if scores := self._signatures.get(str(step)):
             self._signature_fields = {"scores": scores, "snapshot_id": str(step)}
-        contribution = Contribution(
-            client_id=self.feed.bank_id,
-            update_id="",
-            update_digest="",
-            base_version=step,
-            graph_version="",
-            account_count=self._graph.account_count,
-            snapshot=step + 1,
-            repaired_scores=None,
-            update_norm=1.0,
-            validation=ValidationMetrics(auprc=None, loss=None),
-            release=RELEASE,
-            evidence={STREAM_SOURCE: report.select_evidence(cursor)} if report.intervals else {},
-            feed=report.feed and msgspec.structs.replace(report.feed, observed_at=time),
-            **self._signature_fields,
-        )
-        if (totals := self.feed.source_totals) is not None:
-            totals = totals.head(totals["period_end"].search_sorted(time - SLOT_SECONDS, "right"))
-            contribution.evidence.update(
-                self._checker.create_evidence(snapshot, totals, time, entry)
-            )
+        contribution = msgspec.structs.replace(contribution, **self._signature_fields)
         return contribution, self._count_totals(
-            snapshot, report.feed, entry
+            self.snapshot, contribution.feed, entry
         ) if self._members else None
 
     def _count_totals(

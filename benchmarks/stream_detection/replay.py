@@ -3,13 +3,12 @@
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 
-import msgspec
 import numpy as np
 
 from benchmarks.matching.network import MatchingNetwork
 from benchmarks.stream_detection.bank import ReplayedBank
 from benchmarks.stream_detection.feeds import Feed, TrueIncident
-from fedspectra.detection.detector import Detector
+from fedspectra.detection.offline import decide_round
 from fedspectra.detection.reconciliation.reconciler import Reconciler, create_round_input
 from fedspectra.detection.reconciliation.reports import BankTotals
 from fedspectra.detection.state import DetectorState
@@ -50,7 +49,7 @@ class _Coordinator:
 
     def decide_round(self, step: int) -> list[Contributor]:
         """Add the decisions on the updates of `step` to the runs, and return the entries."""
-        runs, entries, banks = self._runs, [], {}
+        runs = self._runs
         contributions = [run.contributions[step] for run in runs]
         totals = {
             run.bank_id: BankTotals(step + 1, run.totals[step])
@@ -59,30 +58,15 @@ class _Coordinator:
         }
         if totals:
             contributions = self._reconciler.add_scores(contributions, totals)
-        detector = Detector(self._state, self._policy, step)
-        decisions = detector.decide_contributions(contributions)
-        for run, contribution, decision in zip(runs, contributions, decisions, strict=True):
-            banks[run.bank_id], run.contributions[step] = decision.bank, contribution
-            run.flags.append(decision.diagnosis is not None)
-            run.trusts.append(decision.trust)
-            for incident in decision.bank.incidents:
+        self._state, entries = decide_round(self._state, self._policy, step, contributions)
+        for run, contribution, entry in zip(runs, contributions, entries, strict=True):
+            run.contributions[step] = contribution
+            run.flags.append(entry.flagged)
+            run.trusts.append(entry.trust)
+            for incident in entry.incidents:
                 run.incidents[incident.opened_version, incident.started_at] = incident
-            entry = Contributor(
-                **msgspec.structs.asdict(contribution),
-                suspicion=decision.suspicion,
-                flagged=run.flags[-1],
-                diagnosis=decision.diagnosis,
-                trust=decision.trust,
-                staleness_discount=1.0,
-                clip_factor=1.0,
-                weight=1 / len(runs),
-                cursors=decision.bank.cursors,
-                incidents=decision.bank.incidents,
-            )
-            entries.append(entry)
-        self._state = detector.advance_state(banks, ())
         if totals:
-            incidents = {bank_id: bank.incidents for bank_id, bank in banks.items()}
+            incidents = {entry.client_id: entry.incidents for entry in entries}
             round_input = create_round_input(step, totals, self._member_keys, incidents)
             self._reconciler.finish_round(round_input)
         return entries

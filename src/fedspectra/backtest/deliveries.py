@@ -11,6 +11,7 @@ from fedspectra.protocol.evidence import SLOT_SECONDS
 from fedspectra.signature.feed.schedule import FeedSchedule
 from fedspectra.signature.stream.slots import (
     DAY_SECONDS,
+    LATE_SECONDS,
     estimate_times,
     find_extent,
     find_history_extent,
@@ -54,7 +55,8 @@ def plan_deliveries(graph: Graph, schedule: FeedSchedule) -> Deliveries:
         arrivals.max(where=arrivals <= start_time, initial=arrivals.min()) / SLOT_SECONDS
     )
     # Future-dated rows of an archive were delivered at an unknown time before its end.
-    arrivals[timestamps > last_time + resolution + _MAX_DELIVERY_SECONDS] = start_time
+    max_delay = resolution + (schedule.export_interval or 0) + LATE_SECONDS
+    arrivals[arrivals > last_time + max_delay] = start_time
     steps = np.ceil((arrivals - start_time) / SLOT_SECONDS).clip(0).astype(np.uint32)
     return Deliveries(steps.argsort(kind="stable"), np.bincount(steps).cumsum(), start_time)
 
@@ -70,7 +72,11 @@ def _estimate_arrivals(graph: Graph, schedule: FeedSchedule, default_time: float
     for part in graph.transfer_parts:
         rows = slice(part.start, part.stop)
         if part.stop > part.start:
-            times = estimate_times(graph.get_column("timestamp")[rows], default_time)
+            timestamps = graph.get_column("timestamp")[rows]
+            times = estimate_times(timestamps, default_time)
+            # In an unsorted file, the row before a mere date can be of another day.
+            is_other_day = (times < timestamps) | (times >= timestamps + DAY_SECONDS)
+            times = np.where(is_other_day & is_calendar_time(timestamps), timestamps, times)
             first_time, default_time = find_extent(np.sort(times))
             if default_time - first_time > max_span + day_length:
                 arrivals[rows] = np.ceil((times + day_length) / interval) * interval

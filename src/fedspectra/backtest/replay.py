@@ -60,7 +60,7 @@ class ReplayedSnapshot(Graph):
         _, indexed = self.gather_rows(nodes, direction)
         endpoints = self.storage.columns["src" if direction == "outgoing" else "dst"]
         is_found = np.isin(endpoints[self._indexed_count : self.row_count], nodes)
-        rows = np.append(
+        rows: NDArray[Any] = np.append(
             indexed[indexed < self._indexed_count], self._indexed_count + np.flatnonzero(is_found)
         )
         rows = rows[endpoints[rows].argsort(kind="stable")]

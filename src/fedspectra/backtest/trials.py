@@ -1,8 +1,8 @@
 """Injects faults into a replay, from a checkpoint on. Each trial runs in a worker process."""
 
 import os
+from collections.abc import Iterator
 from dataclasses import dataclass, field
-from functools import cache
 from pathlib import Path
 
 import msgspec
@@ -69,41 +69,37 @@ def run_trials(checkpoint: Path, name: str, stops: Int64Array, started_at: int) 
         stops: The true number of rows at the checkpoint, and after each further step.
         started_at: The Unix time of the checkpoint.
     """
-    trials = []
+    trials, true_graph = [], open_shared_graph(checkpoint.parent)
     for rate in FAULTS[name].rates:
-        graph = open_shared_graph(checkpoint.parent)
-        trials.append(_run_trial(graph, checkpoint, name, rate, stops, started_at))
-        if trials[-1].delay_seconds is None:
+        graph, trial = open_shared_graph(checkpoint.parent), Trial(rate, started_at, None, None)
+        run: Run = load_checkpoint(checkpoint, graph)
+        run.bank.unindexed_start = int(stops[0])
+        for step, stop in enumerate(_write_faulty_rows(graph, true_graph, name, rate, stops), 1):
+            if diagnosis := run.run_round(stop).diagnosis:
+                trial = Trial(rate, started_at, SLOT_SECONDS * step, diagnosis.kind)
+                break
+        trials.append(trial)
+        if trial.delay_seconds is None:
             break
     return trials
 
 
-def _run_trial(
-    graph: Graph, checkpoint: Path, name: str, rate: float, stops: Int64Array, started_at: int
-) -> Trial:
-    run: Run = load_checkpoint(checkpoint, graph)
-    run.bank.unindexed_start = stop = int(stops[0])
-    true_columns, own_nodes = (
-        _open_true_graph(checkpoint.parent).storage.columns,
-        pl.Series(graph.account_nodes),
-    )
+def _write_faulty_rows(
+    graph: Graph, true_graph: Graph, name: str, rate: float, stops: Int64Array
+) -> Iterator[int]:
+    """Overwrite the rows of `graph` from `stops[0]` on, and yield its row count after each step."""
+    stop, own_nodes = int(stops[0]), pl.Series(graph.account_nodes)
     for first in range(0, len(stops) - 1, _BATCH_STEP_COUNT):
         bounds = stops[first : first + _BATCH_STEP_COUNT + 1]
         rows = pl.DataFrame(
             {
-                _ROLES.get(key, key): each[bounds[0] : bounds[-1]]
-                for key, each in true_columns.items()
+                _ROLES.get(key, key): column[bounds[0] : bounds[-1]]
+                for key, column in true_graph.storage.columns.items()
             }
         ).with_columns(step=np.arange(len(bounds) - 1).repeat(np.diff(bounds)))
         rows = FAULTS[name].inject(rows, own_nodes, rate, int(bounds[0]))
         rows = rows.sort("step", maintain_order=True)
         for key, column in graph.storage.columns.items():
             column[stop : stop + len(rows)] = rows[_ROLES.get(key, key)].to_numpy()
-        row_counts = np.bincount(rows["step"], minlength=len(bounds) - 1).tolist()
-        for step, row_count in enumerate(row_counts, first + 1):
-            if diagnosis := run.run_round(stop := stop + row_count).diagnosis:
-                return Trial(rate, started_at, SLOT_SECONDS * step, diagnosis.kind)
-    return Trial(rate, started_at, None, None)
-
-
-_open_true_graph = cache(open_shared_graph)
+        for row_count in np.bincount(rows["step"], minlength=len(bounds) - 1).tolist():
+            yield (stop := stop + row_count)

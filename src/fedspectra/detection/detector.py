@@ -6,6 +6,7 @@ from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import partial
 from statistics import median_low
+from typing import ClassVar
 
 from msgspec.structs import replace
 
@@ -63,12 +64,14 @@ class Detector:
     A decision depends only on `parent` and on its own contribution, never on who else reports.
     """
 
+    signature_detector_type: ClassVar[type[SignatureDetector]] = SignatureDetector
+
     def __init__(self, parent: DetectorState, policy: WeightingPolicy, version: int) -> None:
         self.parent, self._policy = parent, policy
         # Healthy peaks have a heavy tail; journal/stream-detection.md has the measured rates.
         threshold_factor = 1 / math.sqrt(math.sqrt(policy.false_incident_rate))
         self._context = RoundContext(version, threshold_factor, _compute_common_modes(parent))
-        self._signatures = SignatureDetector(parent.banks.values(), threshold_factor)
+        self._signatures = self.signature_detector_type(parent.banks.values(), threshold_factor)
 
     def decide_contributions(
         self, contributions: Sequence[Contribution], accepted_baselines: Collection[ClientId] = ()

@@ -5,11 +5,29 @@ from collections.abc import Sequence
 import msgspec
 
 from fedspectra.detection.detector import Detector
-from fedspectra.detection.state import DetectorState
+from fedspectra.detection.incidents import Finding
+from fedspectra.detection.signatures import SignatureDetector
+from fedspectra.detection.state import BankState, DetectorState
 from fedspectra.protocol.manifest import Contribution, Contributor
 from fedspectra.protocol.model import ValidationMetrics
 from fedspectra.protocol.policy import WeightingPolicy
 from fedspectra.protocol.wire import RELEASE
+
+
+class _AbsentSignatures(SignatureDetector):
+    """Finds nothing. Testing empty signatures would take half of a replay's time."""
+
+    def __init__(self, *_: object) -> None:
+        pass
+
+    def assess_banks(
+        self, banks: Sequence[BankState], *_: object, **__: object
+    ) -> list[list[Finding]]:
+        return [[] for _ in banks]
+
+
+class _StreamDetector(Detector):
+    signature_detector_type = _AbsentSignatures
 
 
 def create_empty_contribution(client_id: str, account_count: int, version: int) -> Contribution:
@@ -37,8 +55,12 @@ def decide_round(
     version: int,
     contributions: Sequence[Contribution],
 ) -> tuple[DetectorState, list[Contributor]]:
-    """Return the state of `version`, and the entry of each of `contributions`, equally weighted."""
-    detector = Detector(state, policy, version)
+    """Return the state of `version`, and the entry of each of `contributions`, equally weighted.
+
+    A bank that has sent a signature must have one in each later contribution.
+    """
+    has_signatures = any(each.scores for each in contributions)
+    detector = (Detector if has_signatures else _StreamDetector)(state, policy, version)
     pairs = [*zip(contributions, detector.decide_contributions(contributions), strict=True)]
     entries = [
         Contributor(
