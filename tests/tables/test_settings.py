@@ -54,7 +54,9 @@ def test_misspelled_deletion_column_is_an_error(inspect_config):
 
 
 def test_features_are_those_of_the_saved_model(inspect_config, monkeypatch):
-    saved = SimpleNamespace(policy=SimpleNamespace(model=SimpleNamespace(feature_names=("x",))))
+    saved = SimpleNamespace(
+        policy=SimpleNamespace(weighting=None, model=SimpleNamespace(feature_names=("x",)))
+    )
     monkeypatch.setattr("fedspectra.client.model_features.load_model_version", lambda path: saved)
     assert inspect_config({"accounts.csv": "account_id,x,y\n1,5,30-99-50\n"}).exception is None
     assert '"x" not found' in str(inspect_config({"accounts.csv": "account_id\n1\n"}).exception)
