@@ -66,6 +66,8 @@ class ReplicaConfig:
     etcd_listen_address: Endpoint | None = None
     probe_address: Endpoint | None = None
     webhook_url: URL | None = None
+    demotion_timeout: float = 60.0
+    """The seconds for which a peer must be silent to lose its vote."""
     get_endpoint: Callable[[ReplicaAddress], tuple[str, int]] = attrgetter("peer_endpoint")
     """Returns the host and port through which this replica reaches a peer's HTTPS server."""
 

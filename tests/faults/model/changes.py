@@ -57,7 +57,7 @@ def remove_member(
 ) -> World | None:
     """Commit the next change that removes the members `indices`; return None if none is left."""
     roles = raft.list_roles(world, leader)
-    placeholder = next((i for i, each in enumerate(world.replicas) if not any(each.parts)), None)
+    placeholder = _find_placeholder(world)
     members = [
         ClusterMember(index, PLACEHOLDER_URL if index == placeholder else "", role.is_learner)
         for index, role in roles.items()
@@ -65,12 +65,20 @@ def remove_member(
     delayed = (i for i in roles if world.replicas[i].delayed_removal_id == roles[i].member_id)
     step = member_rule.plan_removal(members, indices, majority, next(delayed, None))
     if isinstance(step, RemoveMember):
-        index = step.member.member_id
-    elif step is None or placeholder in roles:  # etcd refuses a second member at one URL.
+        return commit_role(world, leader, quorum, step.member.member_id, is_removed=True)
+    if step is None or placeholder in roles:  # etcd refuses a second member at one URL.
         return None
-    elif (index := placeholder) is None:
+    return add_placeholder(world, leader, quorum)
+
+
+def add_placeholder(world: World, leader: int, quorum: Sequence[int]) -> World:
+    if (index := _find_placeholder(world)) is None:
         index, world = len(world.replicas), _add_machine(world, is_dead=True)
-    return commit_role(world, leader, quorum, index, is_removed=isinstance(step, RemoveMember))
+    return commit_role(world, leader, quorum, index, is_removed=False)
+
+
+def _find_placeholder(world: World) -> int | None:
+    return next((index for index, each in enumerate(world.replicas) if not any(each.parts)), None)
 
 
 def commit_role(

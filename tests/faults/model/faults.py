@@ -9,7 +9,7 @@ from fedspectra.coordinator.etcd.failures import EtcdExitedError
 from fedspectra.coordinator.etcd.gateway import EtcdUnavailableError
 from fedspectra.coordinator.etcd.start_rule import is_outdated
 from fedspectra.coordinator.etcd.status import MemberState, RestoreSummary
-from tests.faults.model import raft
+from tests.faults.model import demotions, raft
 from tests.faults.model.changes import iter_first_phases
 from tests.faults.model.state import INITIAL_VERSION, Disk, Replica, Step, World, describe_head
 
@@ -191,6 +191,9 @@ SCENARIO_KINDS: dict[str, Callable[[World], Iterator[Step]]] = {
     "restore beside empty disks": iter_restores_beside_empty_disks,
     "snapshot and crash": iter_snapshots,
     "version": iter_versions,
+    "demotion": demotions.iter_demotions,
+    "lost replica": demotions.iter_lost_replicas,
+    "settled demotion": demotions.iter_settled_demotions,
     "snapshot rollback": iter_snapshot_rollbacks,
     "delayed removal": lambda _: iter(()),  # It occurs within a rejoin.
 }
@@ -244,10 +247,19 @@ def _replace_disk(
     # A lost replica counts as an empty disk until it has left, also if it comes back meanwhile.
     has_lost_replica = world.phases[-1].is_lost and len(members) < 5
     if rollback_count <= (0 if is_majority_lost or has_lost_replica else 1):
+        # A rolled-back disk can vote if it still has its replica's member.
+        rolled_back = [
+            r
+            for r in members
+            if r.disk_fault == "rolled back"
+            and r.disk.is_usable
+            and (r.disk.state.epoch, r.disk.member_id) == (epoch, r.roles[-1].member_id)
+            and not any(each.is_dead for each in members)
+        ]
         voter_count = sum(
             not (r.roles[-1].is_learner or r.roles[-1].is_removed)
             and not is_outdated(epoch, r.disk.position, world.get_configuration())
-            for r in intact
+            for r in (*intact, *rolled_back)
         )
         yield Step(
             description,

@@ -76,6 +76,14 @@ def replicate_log(world: World, leader: int, indices: Sequence[int], *entries: E
     )
 
 
+def apply_membership(world: World, leader: int, running: Sequence[int]) -> World:
+    """Return `world` after a write, by which `running` have applied every membership change."""
+    last_entry = world.replicas[leader].disk.log[-1]
+    is_unapplied = any(each.roles[-1].entry == last_entry for each in world.replicas if each.roles)
+    entries = [create_entry(world, leader)] * is_unapplied
+    return replicate_log(world, leader, running, *entries)
+
+
 def iter_raft_steps(world: World) -> Iterator[Step]:
     leaders = list_leaders(world)
     electable = list(_iter_electable_replicas(world))

@@ -158,6 +158,8 @@ class World(NamedTuple):
     """Whether the faults so far exceed those that the cluster survives without an operator."""
     has_checkpoints: bool = False
     """Only restores read checkpoints, so sequences without one omit those states."""
+    has_demotions: bool = False
+    """Likewise for the records of an absent member."""
     phases: tuple[Phase, ...] = (Phase(),)
 
     @property
@@ -215,4 +217,5 @@ def create_world(replica_count: int, write_count: int, fault_kinds: tuple[str, .
         )
     replica = Replica(disk, (Role(INITIAL_VERSION, 0),), is_running=True)
     replicas = (replica._replace(is_leader=True), *[replica] * (replica_count - 1))
-    return World(replicas, fault_kinds, write_count, has_checkpoints=has_checkpoints)
+    world = World(replicas, fault_kinds, write_count, has_checkpoints=has_checkpoints)
+    return world._replace(has_demotions=any("demotion" in kind for kind in fault_kinds))

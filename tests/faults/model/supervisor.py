@@ -6,7 +6,7 @@ from itertools import combinations
 
 import msgspec
 
-from fedspectra.coordinator.etcd import decisions
+from fedspectra.coordinator.etcd import decisions, member_rule
 from fedspectra.coordinator.etcd.decisions import (
     Adopt,
     Bootstrap,
@@ -28,7 +28,7 @@ from fedspectra.coordinator.etcd.status import (
 )
 from fedspectra.coordinator.etcd.wal import LogPosition
 from fedspectra.protocol.configuration import Configuration
-from tests.faults.model import changes, raft
+from tests.faults.model import changes, demotions, raft
 from tests.faults.model.faults import repeat_failure
 from tests.faults.model.state import (
     Disk,
@@ -99,6 +99,8 @@ class Supervisors:
         for leader in leaders:
             yield from _iter_fourth_voter_records(world, leader)
             yield from _iter_promotions(world, leader)
+            if world.has_demotions:
+                yield from demotions.iter_demoter_steps(world, leader)
             yield from _iter_verifications(world, leader)
 
 
@@ -408,14 +410,6 @@ def _update_state(world: World, index: int, **fields) -> World:
     return world.replace_replicas({index: replica.write_disk(replica.disk._replace(state=state))})
 
 
-def _apply_membership(world: World, leader: int, running: Sequence[int]) -> World:
-    """Return `world` after a write, by which `running` have applied every membership change."""
-    last_entry = world.replicas[leader].disk.log[-1]
-    is_unapplied = any(each.roles[-1].entry == last_entry for each in world.replicas if each.roles)
-    entries = [raft.create_entry(world, leader)] * is_unapplied
-    return raft.replicate_log(world, leader, running, *entries)
-
-
 def _iter_fourth_voter_records(world: World, leader: int) -> Iterator[Step]:
     configuration = world.get_configuration()
     running, quorum_size = raft.find_running_voters(world, leader)
@@ -430,7 +424,7 @@ def _iter_fourth_voter_records(world: World, leader: int) -> Iterator[Step]:
     for recording in (
         dict.fromkeys([tuple(indices), *((index,) for index in indices)]) if indices else ()
     ):
-        result = _apply_membership(world, leader, running)
+        result = raft.apply_membership(world, leader, running)
         for index in recording:
             result = _update_state(result, index, fourth_voter_sequence=configuration.sequence)
         yield Step(f"{recording} record the fourth voter", result, is_recovery=True)
@@ -448,12 +442,19 @@ def _iter_promotions(world: World, leader: int) -> Iterator[Step]:
             result = _update_state(world, index, is_joining=False)
             yield Step(f"{index} has caught up", result, is_recovery=True)
             continue
+        members = demotions.list_cluster_members(world, leader)
+        if member_rule.needs_placeholder(members, world.get_configuration(), str(index)):
+            for basis, quorum in raft.iter_commits(world, leader):
+                result = changes.add_placeholder(basis, leader, quorum)
+                yield Step(f"{quorum} add the placeholder for {index}", result, is_recovery=True)
+            continue
         entry = raft.create_entry(world, leader)
         replica = replica._replace(roles=(*replica.roles, Role(entry, role.member_id)))
-        for basis, quorum in raft.iter_commits(world, leader):
-            result = basis.replace_replicas({index: replica})
-            result = raft.replicate_log(result, leader, quorum, entry)
-            yield Step(f"{quorum} promote {index}", result, is_recovery=True)
+        for deleted in demotions.iter_record_deletions(world, leader):
+            for basis, quorum in raft.iter_commits(deleted, leader):
+                result = basis.replace_replicas({index: replica})
+                result = raft.replicate_log(result, leader, quorum, entry)
+                yield Step(f"{quorum} promote {index}", result, is_recovery=True)
 
 
 def _iter_verifications(world: World, leader: int) -> Iterator[Step]:

@@ -211,7 +211,7 @@ class MemberAdmission:
         """Queue the start at this replica and at each peer in `statuses` that can vote."""
         for name, status in statuses.items():
             if status.has_log:
-                await self._peers.announce_unproven_start(name, self._start_id)
+                await self._peers.call_peer(name, "unproven-start", type(None), self._start_id)
         self._loss_queue.add_unproven_start(self._start_id)
         self._start_id = secrets.randbits(62)
         logger.warning(

@@ -9,6 +9,7 @@ from dataclasses import dataclass
 import msgspec
 
 from fedspectra.coordinator.etcd.failures import FailureRecord
+from fedspectra.coordinator.etcd.halts import describe_halt
 from fedspectra.coordinator.etcd.member_rule import ClusterMember
 from fedspectra.coordinator.etcd.restore_rule import (
     StoredContent,
@@ -26,6 +27,7 @@ from fedspectra.coordinator.etcd.start_rule import (
     can_start,
     find_blocking_sets,
     is_outdated,
+    list_demoted_names,
     select_counted_members,
 )
 from fedspectra.coordinator.etcd.status import InitialCluster, MemberData, MemberState, MemberStatus
@@ -210,14 +212,14 @@ def _decide_within_history(
     # A replica of another epoch is not a member of this cluster, so it counts as empty.
     members = {other: s if s.epoch == epoch else MemberStatus() for other, s in statuses.items()}
     has_voter = any(status.is_voting for status in members.values())
-    can_vote = _can_vote(members[name], configuration)
+    can_vote = _can_vote(members[name], configuration) and name not in list_demoted_names(members)
     if can_vote and not (awaits_silent_replicas and silent_names and not has_voter):
         counted = select_counted_members(name, members, configuration)
         if can_start(name, *counted):
             return Resume(can_rule_out_rollback(*counted))
         if sets := find_blocking_sets(name, *counted):
             return Unblock(tuple(sets))
-    return Wait(_describe_halt(statuses, silent_names, epoch))
+    return Wait(describe_halt(statuses, configuration))
 
 
 def _decide_restore_step(
@@ -243,29 +245,6 @@ def _decide_restore_step(
             f"follow the advice in the log of {names}"
         )
     return Wait("waiting for a majority of the replicas to start the restored cluster")
-
-
-def _describe_halt(statuses: Mapping[str, MemberStatus], silent_names: str, epoch: int) -> str:
-    reason = "waiting for the replicas with the latest data to form a quorum"
-    if silent_names:
-        reason = f"no quorum, and no answer from {silent_names}"
-        if any(status.position.term > BOOTSTRAP_TERM for status in statuses.values()):
-            reason += " (start each of them; one that is lost, with an empty data directory)"
-    elif any(s.has_served for s in statuses.values()) and not any(
-        s.epoch or s.has_log or s.is_damaged for s in statuses.values()
-    ):
-        reason = (
-            "the consortium has run before, but every replica's data directory is empty. Start "
-            "them on their data (check --data-directory and the mounts), or run `fedspectra "
-            "restore --backup`. A new consortium needs new kits from `fedspectra init`"
-        )
-    if damaged_names := ", ".join(sorted(n for n in statuses if statuses[n].is_damaged)):
-        reason += f"; the data of {damaged_names} is damaged"
-    log_count = sum(status.has_log and status.epoch == epoch for status in statuses.values())
-    has_data = log_count or damaged_names or any(status.epoch for status in statuses.values())
-    if has_data and not silent_names and log_count <= len(statuses) // 2:
-        reason += ". If that lasts, stop all and run `fedspectra restore` on an intact replica"
-    return reason
 
 
 def decide_rejoin(

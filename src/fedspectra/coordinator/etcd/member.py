@@ -18,8 +18,10 @@ import aiohttp
 from fedspectra.coordinator.config import ReplicaConfig
 from fedspectra.coordinator.etcd.admission import ContentReader, MemberAdmission
 from fedspectra.coordinator.etcd.compaction import compact_history
+from fedspectra.coordinator.etcd.demotion import Demoter
 from fedspectra.coordinator.etcd.failures import REQUIRED_CRASH_COUNT, InvalidDataError
 from fedspectra.coordinator.etcd.gateway import EtcdError, EtcdGateway, EtcdUnavailableError
+from fedspectra.coordinator.etcd.halts import describe_halt
 from fedspectra.coordinator.etcd.peers import PeerClient, create_peer_handler
 from fedspectra.coordinator.etcd.process import create_session, run_etcd
 from fedspectra.coordinator.etcd.root_header import record_root_digest, record_served_root
@@ -48,6 +50,8 @@ MAX_ADMISSION_INTERVAL = 0.25
 RESTART_BACKOFF = 1.0
 MAX_STATUS_FAILURES = 5
 DIRECTORY_CHECK_INTERVAL = 0.5
+HALT_CHECK_INTERVAL = 2.0
+"""Longer than an election."""
 
 
 class _PeerKeysChangedError(Exception):
@@ -58,12 +62,18 @@ class _PeerKeysChangedError(Exception):
 class EtcdMember:
     """Runs one etcd member. Serve `handle_peer_request` from the start: the peers wait for it."""
 
-    def __init__(self, config: ReplicaConfig, read_content: ContentReader) -> None:
+    def __init__(
+        self,
+        config: ReplicaConfig,
+        read_content: ContentReader,
+        allows_demotion: Callable[[], bool] = lambda: True,
+    ) -> None:
         self.gateway = EtcdGateway()
         self.loss_queue = LossQueue()
         self.state = MemberState()
         """As of the latest verification."""
         self._read_content = read_content
+        self._allows_demotion = allows_demotion
         self.is_leader = False
         self.has_leader = False
         """Whether the member is a voter that knows a leader."""
@@ -71,6 +81,7 @@ class EtcdMember:
         """Whether etcd reports the alarm NOSPACE, with which the whole cluster refuses writes."""
         self.waiting_reason: str | None = "starting"
         """Why the member is not ready; None when it is."""
+        self._halt_reason: str | None = None
         self._config = config
         self._unverified_gateway = EtcdGateway()
         self._ready = asyncio.Event()
@@ -86,6 +97,14 @@ class EtcdMember:
     def is_ready(self) -> bool:
         """Whether `gateway` is enabled. Requests still fail while there is no quorum."""
         return self._ready.is_set()
+
+    def describe_delay(self) -> str | None:
+        """Return why etcd runs without a leader, or else `waiting_reason`."""
+        return (not self.has_leader and self._halt_reason) or self.waiting_reason
+
+    def get_demoted_name(self) -> str | None:
+        """Return the replica that has no vote according to this member's record."""
+        return self._demoter.demoted_name if self._storage_opened.is_set() else None
 
     def record_root(self, root_digest: str | None) -> None:
         """Record the digest of version 0's header in the chain that the ready member serves."""
@@ -111,6 +130,7 @@ class EtcdMember:
             self._admission = MemberAdmission(
                 config, self._storage, self._peers, self._read_content, self.loss_queue
             )
+            self._demoter = Demoter(config, self.gateway, self._storage, self._peers)
             self._storage_opened.set()
             self._verifier = verifier = MemberVerifier(
                 config, self._unverified_gateway, self._storage, self._peers, self.read_status
@@ -175,7 +195,22 @@ class EtcdMember:
     async def relay_statuses(self) -> dict[str, MemberStatus]:
         """Return new statuses of the peers, for a replica that cannot reach them all."""
         await self._storage_opened.wait()
-        return await self._peers.call_peers("status", MemberStatus, lambda _: False)
+        return await self._peers.call_peers("status", MemberStatus)
+
+    async def delete_demotion(self) -> None:
+        """Delete the member's `Demotion`. Raise EtcdUnavailableError unless it is a live voter."""
+        if not self.has_leader:
+            raise EtcdUnavailableError(f"{self._config.name} is no voter with a leader")
+        await self._demoter.delete_record()
+
+    async def delete_demotions(self, voter_count: int) -> None:
+        """Call `delete_demotion` here and at the peers, until `voter_count` have succeeded."""
+        await self.delete_demotion()
+        replies = await self._peers.call_peers(
+            "delete-demotion", type(None), lambda replies: 1 + len(replies) >= voter_count
+        )
+        if 1 + len(replies) < voter_count:
+            raise EtcdUnavailableError(f"fewer than {voter_count} voters answer")
 
     async def stop_leaderless_process(self) -> None:
         """Stop etcd unless it is verified and has a leader, so that a blocked member can start."""
@@ -225,6 +260,7 @@ class EtcdMember:
             ):
                 self._unverified_gateway.enable(session)
                 tasks.create_task(self._track_leader())
+                tasks.create_task(self._track_halt())
                 tasks.create_task(self._exit_on_request())
                 replica_keys = self._config.configuration.current.keys.replica_keys
                 tasks.create_task(self._exit_on_key_change(replica_keys, is_resumed))
@@ -233,13 +269,14 @@ class EtcdMember:
                 self._record_ownership()
                 self._enable_gateway(session)
                 tasks.create_task(compact_history(self.gateway, lambda: self._revision))
+                tasks.create_task(self._demoter.run(self._allows_demotion))
                 await verifier.monitor_state(lambda: self._revision)
         finally:
             self._ready.clear()
             self.gateway.disable()
             self._unverified_gateway.disable()
             self.is_leader = self.has_leader = self.has_quota_alarm = False
-            self._revision = 0
+            self._revision, self._halt_reason = 0, None
             # In Python 3.11, a task group drops a cancellation that coincides with an error.
             if (task := asyncio.current_task()) and task.cancelling():
                 raise asyncio.CancelledError
@@ -280,6 +317,21 @@ class EtcdMember:
         if self.is_ready or is_resumed:
             raise _PeerKeysChangedError
         raise EtcdUnavailableError("the replicas' keys have changed")
+
+    async def _track_halt(self) -> None:
+        """Describe the halt while neither this running member nor a peer has a leader."""
+        while True:
+            await asyncio.sleep(HALT_CHECK_INTERVAL)
+            reason = None
+            with contextlib.suppress(OSError):
+                if not self.has_leader:
+                    statuses = await self._peers.fetch_statuses()
+                    statuses[self._config.name] = await self.read_status()
+                    if not any(each.has_leader or each.is_seed for each in statuses.values()):
+                        reason = describe_halt(statuses, self._config.configuration.current)
+            if reason not in (None, self._halt_reason):
+                logger.warning("etcd has no leader: %s", reason)
+            self._halt_reason = reason
 
     async def _track_leader(self) -> None:
         """Poll etcd's status, and abort the requests in flight when their leader is lost."""

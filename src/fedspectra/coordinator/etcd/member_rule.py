@@ -88,7 +88,54 @@ def plan_removal(
             is_removable = member.is_learner or can_remove_voter
             return RemoveMember(member) if is_removable else AddPlaceholder()
     placeholder = next((each for each in members if each.peer_url == PLACEHOLDER_URL), None)
-    return RemoveMember(placeholder) if placeholder and can_remove_voter else None
+    # The promotion of a learner may rely on the placeholder.
+    is_needed = not can_remove_voter or voter_count < len(members)
+    return RemoveMember(placeholder) if placeholder and not is_needed else None
+
+
+def needs_placeholder(
+    members: Sequence[ClusterMember], configuration: Configuration, name: str
+) -> bool:
+    """Return whether the promotion of `name` must follow the addition of the placeholder.
+
+    Otherwise a fourth replica that joins beside a demoted one would form a quorum with one other.
+    """
+    voter_count = sum(not member.is_learner for member in members) + 1
+    return name == configuration.joining_name and voter_count < len(configuration.replicas) == 4
+
+
+def plan_demotion(
+    members: Sequence[ClusterMember],
+    configuration: Configuration,
+    silent_names: Sequence[str],
+    following_names: Collection[str],
+) -> ClusterMember | None:
+    """Return the member of one of `silent_names` that etcd should remove, or None.
+
+    That is a learner, or else the first of 3 or 5 voters, so raft's quorum stays the same.
+    `following_names` are the replicas that have a leader. They must be a quorum.
+    """
+    urls = {replica.name: replica.peer_url for replica in configuration.replicas}
+    if configuration.change or len(urls) % 2 == 0 or len(following_names) <= len(urls) // 2:
+        return None
+    silent = [m for name in silent_names for m in members if m.peer_url == urls.get(name)]
+    voter_urls = {member.peer_url for member in members if not member.is_learner}
+    is_complete = len(members) == len(urls) and voter_urls == set(urls.values())
+    return next((member for member in silent if member.is_learner or is_complete), None)
+
+
+def find_absent_name(members: Sequence[ClusterMember], configuration: Configuration) -> str | None:
+    """Return a replica that is not among `members`, if they justify a `Demotion` of it."""
+    urls = {member.peer_url for member in members} - {PLACEHOLDER_URL}
+    is_settled = not (configuration.change or any(member.is_learner for member in members))
+    majority = len(configuration.replicas) // 2 + 1
+    if (
+        is_settled
+        and urls <= configuration.remaining_peer_urls
+        and has_full_quorum(members, majority)
+    ):
+        return next((r.name for r in configuration.replicas if r.peer_url not in urls), None)
+    return None
 
 
 def find_other_learner(members: Sequence[ClusterMember], peer_url: str) -> ClusterMember | None:

@@ -15,6 +15,7 @@ from fedspectra.coordinator.etcd.member_rule import (
     ClusterMember,
     find_other_learner,
     has_full_quorum,
+    needs_placeholder,
     plan_removal,
 )
 from fedspectra.coordinator.etcd.operations import (
@@ -62,12 +63,10 @@ async def remove_members(
     obsolete_ids = {each.member_id for each in members if each.peer_url in obsolete_urls}
     while True:
         basis = await gateway.read_range(_REMOVAL_KEY)
-        record = next(iter(basis.items), None)
-        recorded_id = int(record.value) if record and record.value else None
         # The leader silently drops a membership change until it has applied the previous one,
         # which the write in this call ensures.
         members = await list_members(gateway)
-        step = plan_removal(members, obsolete_ids, majority, recorded_id)
+        step = plan_removal(members, obsolete_ids, majority, _get_recorded_id(basis))
         if isinstance(step, AddPlaceholder):
             await gateway.call("cluster/member/add", {"peerURLs": [PLACEHOLDER_URL]})
             continue
@@ -81,6 +80,27 @@ async def remove_members(
         except EtcdRejectedError:
             if step.member in await list_members(gateway):  # Otherwise another replica was first.
                 raise
+
+
+async def remove_selected_member(
+    gateway: EtcdGateway,
+    select_member: Callable[[Sequence[ClusterMember]], ClusterMember | None] | None,
+    majority: int,
+) -> None:
+    """Complete a recorded removal, or else remove the result of `select_member`, if it has one.
+
+    That is recorded only if no other removal was planned since the members were listed.
+    """
+    basis = await gateway.read_range(_REMOVAL_KEY)
+    is_recorded = _get_recorded_id(basis) is not None
+    if select_member and not is_recorded and (member := select_member(await list_members(gateway))):
+        is_recorded = await _record_removal(gateway, basis, str(member.member_id).encode())
+    if is_recorded:
+        await remove_members(gateway, (), (), majority)
+
+
+def _get_recorded_id(basis: RangeResult) -> int | None:
+    return int(basis.items[0].value) if basis.items and basis.items[0].value else None
 
 
 async def _record_removal(gateway: EtcdGateway, basis: RangeResult, value: bytes) -> bool:
@@ -113,12 +133,26 @@ async def add_learner(
 
 
 async def promote_learner(
-    gateway: EtcdGateway, config: ReplicaConfig, address: ReplicaAddress
+    gateway: EtcdGateway,
+    config: ReplicaConfig,
+    address: ReplicaAddress,
+    delete_demotions: Callable[[int], Awaitable[None]],
 ) -> None:
-    """Make the member at `address` a voter. etcd rejects this until the learner is in sync."""
-    for member in await _list_members_for_join(gateway, config, address):
-        if member.peer_url == address.peer_url and member.is_learner:
-            await gateway.call("cluster/member/promote", {"ID": member.member_id})
+    """Make the member at `address` a voter. etcd rejects this until the learner is in sync.
+
+    `delete_demotions` returns once that many voters have no `Demotion`.
+    """
+    members = await _list_members_for_join(gateway, config, address)
+    if learner := next(
+        (m for m in members if m.peer_url == address.peer_url and m.is_learner), None
+    ):
+        # No removal that was planned before the learner existed takes effect after this call.
+        members = await remove_members(gateway, (), (), config.majority)
+        if needs_placeholder(members, config.configuration.current, address.name):
+            await gateway.call("cluster/member/add", {"peerURLs": [PLACEHOLDER_URL]})
+            members = await list_members(gateway)
+        await delete_demotions(sum(not member.is_learner for member in members) // 2 + 1)
+        await gateway.call("cluster/member/promote", {"ID": learner.member_id})
     await remove_members(gateway, (), (), config.majority)
 
 

@@ -30,7 +30,8 @@ from fedspectra.protocol.wire import RELEASE_HEADER, decode_reply
 STATUS_TIMEOUT = 1.5
 JOIN_TIMEOUT = 90.0
 """How long a learner whose replica answers may keep another replica from joining."""
-_UNKNOWN_ENDPOINT = "there is no endpoint"
+_OPTIONAL_METHODS = ("unproven-start", "delete-demotion")
+"""A replica of release 0.3 has neither these nor the records that they change."""
 
 Reply = TypeVar("Reply")
 
@@ -43,6 +44,8 @@ class Supervisor(Protocol):
     async def read_status(self) -> MemberStatus: ...
     async def relay_statuses(self) -> dict[str, MemberStatus]: ...
     async def stop_leaderless_process(self) -> None: ...
+    async def delete_demotion(self) -> None: ...
+    async def delete_demotions(self, voter_count: int) -> None: ...
 
 
 def create_peer_handler(
@@ -78,7 +81,7 @@ def create_peer_handler(
 
     async def promote_learner(caller: ReplicaAddress, _: int) -> None:
         async with membership_lock:
-            await membership.promote_learner(gateway, config, caller)
+            await membership.promote_learner(gateway, config, caller, supervisor.delete_demotions)
 
     methods: dict[str, Callable[[ReplicaAddress, int], Awaitable[object]]] = {
         "status": lambda _caller, _revision: supervisor.read_status(),
@@ -88,6 +91,7 @@ def create_peer_handler(
         "unproven-start": add_unproven_start,
         "add-learner": add_learner,
         "promote": promote_learner,
+        "delete-demotion": lambda _caller, _revision: supervisor.delete_demotion(),
         "digest": lambda _caller, revision: membership.compute_state_digest(gateway, revision),
     }
 
@@ -97,7 +101,7 @@ def create_peer_handler(
             message = f"{identity.role} {identity.name!r} is not a peer of this replica"
             return _create_text_response(message, 403)
         if (method := methods.get(request.path.removeprefix("/etcd/"))) is None:
-            return _create_text_response(f"{_UNKNOWN_ENDPOINT} {request.path}", 404)
+            return _create_text_response(f"there is no endpoint {request.path}", 404)
         try:
             reply = await method(addresses[identity.name], int(request.query["revision"]))
         except (EtcdError, InvalidDataError, OSError) as error:
@@ -141,23 +145,17 @@ class PeerClient:
             self.retired_names.add(name)
             raise EtcdUnavailableError(describe_retired_release(name))
         self.retired_names.discard(name)
+        if response.status == 404 and method in _OPTIONAL_METHODS:
+            return decode_reply(b"null", reply_type)
         if response.status != 200:
             raise EtcdUnavailableError(f"replica {name}: {response.body.decode(errors='replace')}")
         return decode_reply(response.body, reply_type)
-
-    async def announce_unproven_start(self, name: str, start_id: int) -> None:
-        """Make replica `name` queue the start `start_id`, unless it runs release 0.3."""
-        try:
-            await self.call_peer(name, "unproven-start", type(None), start_id)
-        except EtcdUnavailableError as error:
-            if _UNKNOWN_ENDPOINT not in str(error):
-                raise
 
     async def call_peers(
         self,
         method: str,
         reply_type: type[Reply],
-        is_sufficient: Callable[[dict[str, Reply]], bool],
+        is_sufficient: Callable[[dict[str, Reply]], bool] = lambda _: False,
         revision: int = 0,
     ) -> dict[str, Reply]:
         """Return the replies by replica name, as soon as they are sufficient or all calls ended."""

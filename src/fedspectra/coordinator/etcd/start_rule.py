@@ -62,16 +62,44 @@ def is_adding_fourth_replica(configuration: Configuration) -> bool:
     )
 
 
+def list_demoted_names(statuses: Mapping[str, MemberStatus]) -> set[str]:
+    """Return the replicas whose log, if they answer, is that of a member that etcd has removed."""
+    return {
+        demotion.name
+        for demotion in (status.demotion for status in statuses.values())
+        if demotion and statuses.get(demotion.name, MemberStatus()).position < demotion.position
+    }
+
+
+def find_proven_demotion(name: str, statuses: Mapping[str, MemberStatus], majority: int) -> str:
+    """Return the replica that has had no vote since a write that `name` has, or "" if none has.
+
+    `majority` replicas must have a record of it. They share two with the quorum that has deleted
+    its records before the latest promotion, so one record is later although a disk is rolled back.
+    Their logs must reach that record, because an earlier log could vote under the former members.
+    """
+    demotions = {other: s.demotion for other, s in statuses.items() if s.demotion}
+    position = max((each.position for each in demotions.values()), default=NO_LOG)
+    names = {n: each.name for n, each in demotions.items() if statuses[n].position >= position}
+    return names[name] if list(names.values()).count(names.get(name, "")) >= majority else ""
+
+
 def select_counted_members(
     name: str, statuses: Mapping[str, MemberStatus], configuration: Configuration
 ) -> tuple[dict[str, MemberStatus], list[str]]:
     """Return the `statuses` and `replica_names` for which `can_start` decides about `name`.
+
+    Without a demoted replica, the voters are an even number, so two quorums share two members.
 
     Between 3 and 4 replicas, the quorum may be 2 or 3. Either includes a majority of the 3, so they
     decide as if the fourth did not exist. If it leaves without a log, all 3 may have to vote.
     So may they if it has joined, which `name` can rely on once all 3 have the same configuration.
     """
     change, names, counted = configuration.change, configuration.names, dict(statuses)
+    demoted_name = find_proven_demotion(name, statuses, len(names) // 2 + 1)
+    if change is None and len(names) % 2 == 1 and demoted_name in names:
+        names.remove(demoted_name)
+        counted.pop(demoted_name, None)
     if change is None or change.name == name:
         return counted, names
     has_fourth_voter = (

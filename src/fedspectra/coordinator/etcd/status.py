@@ -29,6 +29,17 @@ class InitialCluster(NamedTuple):
     """The bare majority that starts as these members. The other replicas join as learners."""
 
 
+class Demotion(NamedTuple):
+    """A replica's record that the replica `name` has no vote, and raft's quorum is a majority.
+
+    A quorum of the voters deletes its records before any promotion.
+    """
+
+    name: str
+    position: LogPosition
+    """A committed entry after the removal of that member."""
+
+
 class MemberState(Message, frozen=True, kw_only=True, forbid_unknown_fields=False):
     """What the supervisor records beside etcd's data."""
 
@@ -43,6 +54,7 @@ class MemberState(Message, frozen=True, kw_only=True, forbid_unknown_fields=Fals
     """What the seed has bootstrapped in `epoch`."""
     fourth_voter_sequence: int = 0
     """The configuration, which adds a fourth replica, under which the member applied its vote."""
+    demotion: Demotion | None = None
     cluster_token: str | None = None
     """The `--initial-cluster-token` with which this member took part in a bootstrap."""
     history_id: str | None = None
@@ -81,6 +93,7 @@ class MemberStatus(Message, frozen=True, kw_only=True, forbid_unknown_fields=Fal
     is_seed: bool = False
     initial_cluster: InitialCluster | None = None
     fourth_voter_sequence: int = 0
+    demotion: Demotion | None = None
     cluster_token: str | None = None
     history_id: str | None = None
     root_digest: str | None = None
@@ -139,6 +152,7 @@ def describe_member(
         is_seed=state.is_seed,
         initial_cluster=state.initial_cluster,
         fourth_voter_sequence=state.fourth_voter_sequence,
+        demotion=state.demotion,
         cluster_token=state.cluster_token,
         history_id=state.history_id,
         root_digest=state.root_digest,
