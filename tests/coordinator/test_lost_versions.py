@@ -146,7 +146,7 @@ async def test_receipt_from_before_a_skip_counts_in_its_round(tmp_path, replica_
         receipt = await cluster.submit("a", 0)
         await cluster.stop_replicas(1)
         await launch_replicas(cluster, 1)
-        await wait_until(lambda: "start each of them" in cluster.replicas[1].describe_unreadiness())
+        await wait_until(lambda: "Next step: start" in cluster.replicas[1].describe_unreadiness())
         for index in lost:
             shutil.rmtree(cluster.get_data_directory(index))
         await cluster.start_replicas(*lost)

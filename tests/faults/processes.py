@@ -60,6 +60,13 @@ class ControlledProcess:
             await self._readers
             self._process.stdin.close()
 
+    async def stop(self, number: signal.Signals) -> None:
+        """Send `number` to the process alone, as a supervisor does, and wait for its exit."""
+        self._process.send_signal(number)
+        await self._process.wait()
+        await self.kill()
+        self._process = None
+
     def send_signal(self, number: signal.Signals) -> None:
         if self.is_running:
             with contextlib.suppress(ProcessLookupError):

@@ -1,5 +1,6 @@
 """`status`: the latest version, the open round, the replicas and the flagged banks."""
 
+import re
 from collections.abc import Sequence
 from datetime import UTC, datetime, timedelta
 from typing import TYPE_CHECKING
@@ -13,6 +14,7 @@ from fedspectra.cli.operator import (
     TimeoutOption,
     call_operator,
 )
+from fedspectra.protocol.errors import UnavailableError
 
 if TYPE_CHECKING:
     from fedspectra.protocol.status import ClusterStatus
@@ -27,8 +29,20 @@ def print_status(
     timeout: TimeoutOption = DEFAULT_TIMEOUT,
 ) -> None:
     """Show the latest version, what the open round waits for, the replicas and flagged banks."""
-    status = call_operator(kit_directory, timeout, lambda operator: operator.get_status())
+    try:
+        status = call_operator(kit_directory, timeout, lambda operator: operator.get_status())
+    except UnavailableError as error:
+        raise UnavailableError(separate_next_step(str(error))) from None
     print(msgspec.json.encode(status).decode() if as_json else format_status(status))
+
+
+def separate_next_step(reasons: str) -> str:
+    """Return the replicas' `reasons`, with their most frequent next step on a line of its own."""
+    from fedspectra.protocol.status import NEXT_STEP_LABEL
+
+    pattern = re.compile(rf"\. ({NEXT_STEP_LABEL} [^;]+)")
+    steps = pattern.findall(reasons)
+    return f"{pattern.sub('', reasons)}\n{max(steps, key=steps.count)}." if steps else reasons
 
 
 def format_status(status: "ClusterStatus") -> str:
@@ -98,7 +112,9 @@ def format_status(status: "ClusterStatus") -> str:
     for replica in status.replicas:
         role = "ready, aggregates" if replica.is_aggregator else "ready"
         health = role if replica.is_healthy else "NOT READY (down, catching up, or disk full)"
-        if replica.slow_cause:
+        if replica.is_demoted:
+            health = "DEMOTED (silent): start it, because the loss of another disk needs a restore"
+        elif replica.slow_cause:
             health = f"SLOW ({replica.slow_cause}): the other replicas serve its banks"
         release = f", release {replica.release}" if replica.release else ""
         rows.append(("Replica", f"{replica.name} {replica.url} {health}{release}"))
@@ -122,7 +138,8 @@ def format_status(status: "ClusterStatus") -> str:
         rows.insert(0, ("WARNING", "a committed version is missing: nothing commits"))
     elif not status.has_majority:
         warning = f"{status.replica} cannot reach a majority: nothing commits, and this may be old"
-        rows.insert(0, ("WARNING", warning))
+        reason = f"\n{separate_next_step(status.halt_reason)}" if status.halt_reason else ""
+        rows.insert(0, ("WARNING", warning + reason))
     return "\n".join(f"{label:<10}{text}" for label, text in rows)
 
 

@@ -38,7 +38,7 @@ from fedspectra.coordinator.storage.packing import Packer
 from fedspectra.coordinator.storage.peers import PeerFiles
 from fedspectra.coordinator.storage.recovery import Recovery
 from fedspectra.coordinator.storage.replication import ReplicatedStore
-from fedspectra.coordinator.upgrade import complete_upgrade
+from fedspectra.coordinator.upgrade import complete_upgrade, is_earlier_release
 from fedspectra.protocol.base import ClientId, Digest
 from fedspectra.protocol.configuration import ReplicaProgress
 from fedspectra.protocol.errors import StorageError, UnavailableError
@@ -66,7 +66,9 @@ class Replica:
     def __init__(self, config: ReplicaConfig) -> None:
         self.config = config
         self.is_caught_up = False
-        self.member = EtcdMember(config, partial(read_stored_content, config))
+        self.member = EtcdMember(
+            config, partial(read_stored_content, config), self._allows_demotion
+        )
         self.metadata = MetadataStore(
             self.member.gateway,
             config.configuration.adopt_record,
@@ -128,8 +130,8 @@ class Replica:
             return f"{self.config.name}: {QUOTA_REASON}"
         if loss := self.losses.describe_halt():
             return f"{self.config.name}: {loss}"
-        if self.member.waiting_reason:
-            return f"{self.config.name} waits for its etcd member: {self.member.waiting_reason}"
+        if delay := self.member.describe_delay():
+            return f"{self.config.name} waits for its etcd member: {delay}"
         if not self.health.has_majority:
             return f"{self.config.name} has no contact with a majority"
         if self.member.state.epoch and not self.metadata.is_initialized:
@@ -218,6 +220,7 @@ class Replica:
                 version=heartbeat.version if heartbeat else None,
                 slow_cause=health.get_slow_cause(address.name),
                 release=health.releases.get(address.name),
+                is_demoted=address.name == self.member.get_demoted_name(),
             )
             for address in self.config.replicas
             for heartbeat in [health.heartbeats.get(address.name)]
@@ -267,6 +270,7 @@ class Replica:
             replica_change=self.config.configuration.current.change,
             duplicate_clients=tuple(sorted(self.find_duplicate_clients())),
             proposal=self.chain.latest.policy.proposal or None,
+            halt_reason=None if self.is_ready else self.member.describe_delay(),
         )
 
     def describe_progress(self) -> ReplicaProgress:
@@ -321,6 +325,12 @@ class Replica:
         is_withdrawn = self.load.slowness.cause or self.config.describe_exclusion()
         is_current = self.is_caught_up and not self._fetch_failure
         return Heartbeat(is_current and has_space and not is_withdrawn, version)
+
+    def _allows_demotion(self) -> bool:
+        """Return whether every replica runs a release that ends a demotion before a promotion."""
+        releases = self.health.releases
+        names = releases.keys() & self.config.configuration.current.names
+        return self.is_caught_up and not any(is_earlier_release(releases[each]) for each in names)
 
     async def _initialize_cluster(self) -> None:
         if not self.metadata.is_initialized:

@@ -76,7 +76,7 @@ async def complete_upgrade(metadata: MetadataStore, configuration: Configuration
         revisions = {
             name: heartbeat.revision
             for name, heartbeat in heartbeats.items()
-            if _EARLIER_RELEASE_PATTERN.fullmatch(heartbeat.release)
+            if is_earlier_release(heartbeat.release)
         }
         if revisions != old_revisions:
             old_revisions, old_seen_at = revisions, time.monotonic()

@@ -44,6 +44,8 @@ class ReplicaStatus(Message, frozen=True, kw_only=True, omit_defaults=True):
     """`network`, `bandwidth`, `disk` or `CPU`, if the other replicas have taken over its work."""
     release: str | None = None
     """None until it has written a heartbeat."""
+    is_demoted: bool = False
+    """Whether it has lost its vote in etcd, which it regains when it has caught up."""
 
 
 class ClientStatus(Message, frozen=True, kw_only=True, omit_defaults=True):
@@ -81,6 +83,8 @@ QUOTA_REASON = (
 """A `RoundStatus.reason`. Earlier releases would refuse a status with a field for the alarm."""
 LOSS_REASON = "Nothing commits, because"
 """The beginning of a `RoundStatus.reason` that names a lost version."""
+NEXT_STEP_LABEL = "Next step:"
+"""In the reason of a halt, this precedes the operator's step, which has no semicolon."""
 
 
 class ClusterStatus(Message, frozen=True, kw_only=True, omit_defaults=True):
@@ -122,6 +126,9 @@ class ClusterStatus(Message, frozen=True, kw_only=True, omit_defaults=True):
             if not (each.revoked or each.suspended)
             and ready_proposal in (None, each.ready_proposal)
         ]
+
+    halt_reason: str | None = None
+    """What the etcd member of a replica that is not ready waits for."""
 
     @property
     def has_lost_version(self) -> bool:

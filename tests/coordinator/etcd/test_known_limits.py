@@ -80,4 +80,4 @@ def test_halt_beside_a_majority_with_invalid_values_names_the_restore(replica_co
     statuses = {str(n): each for n, each in enumerate(create_invalid_majority(replica_count))}
     configuration = create_configuration(replica_count)
     decision = decide_start("0", statuses, configuration, awaits_silent_replicas=False)
-    assert "run `fedspectra restore` on an intact replica" in decision.reason
+    assert "run `fedspectra restore` on 1," in decision.reason

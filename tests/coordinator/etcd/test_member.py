@@ -83,7 +83,7 @@ async def test_stale_pair_cannot_erase_an_acknowledged_write(cluster, fault):  #
     await asyncio.sleep(OBSERVATION_SECONDS)
     for member in cluster.members.values():
         assert not member.has_leader
-        assert member.waiting_reason.startswith("no quorum, and no answer from replica-1 (")
+        assert member.waiting_reason.startswith("no quorum, and no answer from replica-1. Next")
     cluster.start_members(0)
     await assert_value_everywhere(cluster, "key", b"acknowledged")
 

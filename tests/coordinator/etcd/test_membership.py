@@ -6,26 +6,11 @@ import pytest
 
 from fedspectra.coordinator.etcd import membership, peers
 from fedspectra.coordinator.etcd.admission import MemberAdmission
-from fedspectra.coordinator.etcd.gateway import EtcdError, EtcdGateway
+from fedspectra.coordinator.etcd.gateway import EtcdError
 from fedspectra.coordinator.etcd.member_rule import has_full_quorum
 from tests.support.coordinator.etcd.member import OBSERVATION_SECONDS
-from tests.support.coordinator.etcd.member_cluster import MemberCluster
+from tests.support.coordinator.etcd.member_cluster import MemberCluster, PausingGateway
 from tests.support.polling import TIMEOUT, wait_until
-
-
-class PausingGateway(EtcdGateway):
-    """Forwards to `gateway`, and pauses before its first call of `method` until it is resumed."""
-
-    def __init__(self, gateway, method):
-        self.is_paused, self.is_resumed = asyncio.Event(), asyncio.Event()
-        self._gateway, self._method = gateway, method
-
-    async def call(self, method, request, **options):
-        is_barrier = method == "kv/txn" and not request["compare"]
-        if method == self._method and not is_barrier:
-            self.is_paused.set()
-            await self.is_resumed.wait()
-        return await self._gateway.call(method, request, **options)
 
 
 @pytest.fixture

@@ -23,7 +23,7 @@ MAX_INTERRUPTION_DELAY = 1.0
 
 async def resize_replicas(cluster: Cluster, random: Random) -> None:
     """Go from 3 replicas to 5 and back, or from 5 to 3 and back, with every interruption once."""
-    steps = [_add_replica, _add_replica, _remove_replica, _remove_replica]
+    steps = [add_replica, add_replica, remove_replica, remove_replica]
     steps = steps if len(cluster.replicas) == 3 else steps[::-1]
     for step, interruption in zip(steps, random.sample(INTERRUPTIONS, 4), strict=True):
         await step(cluster, random, interruption)
@@ -54,8 +54,8 @@ async def replace_dead_replica(cluster: Cluster, random: Random) -> None:
     await lost.destroy()
     # A restart beside a lost replica can halt the cluster, so the addition takes none.
     steps = [
-        partial(_add_replica, cluster, random, "kill command"),
-        partial(_remove_replica, cluster, random, random.choice(INTERRUPTIONS), lost),
+        partial(add_replica, cluster, random, "kill command"),
+        partial(remove_replica, cluster, random, random.choice(INTERRUPTIONS), lost),
     ]
     for step in steps if len(cluster.replicas) == 3 else steps[::-1]:
         await step()
@@ -68,13 +68,13 @@ async def move_to_new_machine(
     await _run_change(cluster, random, interruption, command, new)
 
 
-async def _add_replica(cluster: Cluster, random: Random, interruption: str) -> None:
+async def add_replica(cluster: Cluster, random: Random, interruption: str) -> None:
     name = f"replica-{len(cluster.machines) + 1}"
     command, new = await _prepare_join(cluster, replica_changes.add_replica, name)
     await _run_change(cluster, random, interruption, command, new)
 
 
-async def _remove_replica(
+async def remove_replica(
     cluster: Cluster, random: Random, interruption: str, replica: Replica | None = None
 ) -> None:
     replica = replica or random.choice(cluster.replicas)

@@ -247,14 +247,17 @@ def _replace_disk(
     # A lost replica counts as an empty disk until it has left, also if it comes back meanwhile.
     has_lost_replica = world.phases[-1].is_lost and len(members) < 5
     if rollback_count <= (0 if is_majority_lost or has_lost_replica else 1):
-        # A rolled-back disk can vote if it still has its replica's member.
+        # A rolled-back disk can vote if it still has its replica's member, and can start unless a
+        # replica is silent or the longest log is a removed member's.
+        latest = max((r.disk.position, not r.roles[-1].is_removed) for r in members if r.roles)
+        can_start = latest[1] and not any(r.is_dead for r in members)
         rolled_back = [
             r
             for r in members
             if r.disk_fault == "rolled back"
             and r.disk.is_usable
             and (r.disk.state.epoch, r.disk.member_id) == (epoch, r.roles[-1].member_id)
-            and not any(each.is_dead for each in members)
+            and can_start
         ]
         voter_count = sum(
             not (r.roles[-1].is_learner or r.roles[-1].is_removed)

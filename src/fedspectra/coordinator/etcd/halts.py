@@ -6,8 +6,7 @@ from fedspectra.coordinator.etcd.restore_rule import select_latest_member
 from fedspectra.coordinator.etcd.start_rule import BOOTSTRAP_TERM, list_demoted_names
 from fedspectra.coordinator.etcd.status import MemberStatus
 from fedspectra.protocol.configuration import Configuration
-
-NEXT_STEP_LABEL = "Next step:"
+from fedspectra.protocol.status import NEXT_STEP_LABEL
 
 
 def describe_halt(statuses: Mapping[str, MemberStatus], configuration: Configuration) -> str:

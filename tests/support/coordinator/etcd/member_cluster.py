@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import dataclasses
 import shutil
 import socket
 from functools import partial
@@ -9,7 +10,7 @@ from functools import partial
 from fedspectra.coordinator.config import load_replica_config
 from fedspectra.coordinator.consortium import allocate_local_addresses
 from fedspectra.coordinator.etcd.binary import find_etcd_binary
-from fedspectra.coordinator.etcd.gateway import EtcdUnavailableError
+from fedspectra.coordinator.etcd.gateway import EtcdGateway, EtcdUnavailableError
 from fedspectra.coordinator.etcd.member import EtcdMember
 from fedspectra.coordinator.etcd.operations import Put
 from fedspectra.coordinator.http.server import serve_requests
@@ -24,16 +25,34 @@ def create_member(config):
     return EtcdMember(config, partial(read_stored_content, config))
 
 
+class PausingGateway(EtcdGateway):
+    """Forwards to `gateway`, and pauses before its first call of `method` until it is resumed."""
+
+    def __init__(self, gateway, method):
+        self.is_paused, self.is_resumed = asyncio.Event(), asyncio.Event()
+        self._gateway, self._method = gateway, method
+
+    async def call(self, method, request, **options):
+        is_barrier = method == "kv/txn" and not request["compare"]
+        if method == self._method and not is_barrier:
+            self.is_paused.set()
+            await self.is_resumed.wait()
+        return await self._gateway.call(method, request, **options)
+
+
 class MemberCluster:
     """Stopping a member kills its etcd with SIGKILL."""
 
-    def __init__(self, directory, replica_count):
+    def __init__(self, directory, replica_count, **settings):
         addresses = allocate_local_addresses(replica_count)
         write_kits(directory, addresses)
         binary = find_etcd_binary(allow_install=True)
         self.directory = directory
         self.configs = [
-            load_replica_config(directory / "replicas" / address.name, etcd_binary=binary)
+            dataclasses.replace(
+                load_replica_config(directory / "replicas" / address.name, etcd_binary=binary),
+                **settings,
+            )
             for address in addresses
         ]
         self.members = {}

@@ -1,0 +1,143 @@
+"""A silent voter loses its vote, and regains it, on real members."""
+
+import asyncio
+
+import pytest
+
+from fedspectra.coordinator.etcd import admission, membership
+from fedspectra.coordinator.etcd.member import EtcdMember
+from tests.support.coordinator.etcd.member import OBSERVATION_SECONDS
+from tests.support.coordinator.etcd.member_cluster import MemberCluster, PausingGateway
+from tests.support.polling import TIMEOUT, wait_until
+
+DEMOTION_TIMEOUT = 4.0
+"""Longer than the restarts that these tests expect to cause no demotion."""
+
+
+def create_cluster(directory, replica_count):
+    return MemberCluster(directory, replica_count, demotion_timeout=DEMOTION_TIMEOUT)
+
+
+def list_records(cluster):
+    states = (member._storage.read_state() for member in cluster.members.values())
+    return [state.demotion and state.demotion.name for state in states]
+
+
+async def demote_members(cluster, *indices):
+    await cluster.stop_members(*indices)
+    await wait_until(lambda: all(list_records(cluster)))
+
+
+async def count_voters(cluster):
+    gateway = cluster.members[0].gateway
+    members = await cluster.retry_request(lambda: membership.list_members(gateway))
+    return sum(not member.is_learner for member in members)
+
+
+async def restart_members(cluster, *indices):
+    await cluster.stop_members(*indices)
+    cluster.start_members(*indices)
+    await cluster.wait_until_ready()
+
+
+async def assert_no_election(cluster):
+    await asyncio.sleep(2 * OBSERVATION_SECONDS)
+    assert not any(member.has_leader for member in cluster.members.values())
+
+
+@pytest.mark.parametrize(("replica_count", "lost_indices"), [(3, [2]), (5, [3, 4])])
+async def test_bare_majority_restarts_after_one_demotion(tmp_path, replica_count, lost_indices):
+    async with create_cluster(tmp_path, replica_count) as cluster:
+        await demote_members(cluster, *lost_indices)
+        await cluster.write_key(0, "key", b"value")
+        await restart_members(cluster, 1)
+        await restart_members(cluster, *cluster.members)
+        await asyncio.sleep(1.5 * DEMOTION_TIMEOUT)
+        assert await count_voters(cluster) == replica_count - 1
+        cluster.start_members(*lost_indices)
+        await cluster.wait_until_ready()
+        assert await count_voters(cluster) == replica_count
+        await wait_until(lambda: not any(list_records(cluster)))
+        assert {await cluster.read_key(index, "key") for index in cluster.members} == {b"value"}
+
+
+async def test_none_of_four_voters_is_demoted(tmp_path):
+    async with create_cluster(tmp_path, 4) as cluster:
+        await cluster.stop_members(3)
+        await asyncio.sleep(1.5 * DEMOTION_TIMEOUT)
+        assert await count_voters(cluster) == 4
+        assert list_records(cluster) == [None] * 3
+
+
+async def test_disk_that_is_rolled_back_after_the_demotion_catches_up(tmp_path):
+    async with create_cluster(tmp_path, 3) as cluster:
+        await demote_members(cluster, 2)
+        await cluster.write_key(0, "key", b"old")
+        await cluster.stop_members(1)
+        cluster.save_disk(1)
+        cluster.start_members(1)
+        await cluster.write_key(0, "key", b"acknowledged")
+        await cluster.stop_members(0, 1)
+        cluster.roll_back_disk(1)
+        cluster.start_members(0, 1)
+        assert await cluster.read_key(1, "key") == b"acknowledged"
+
+
+async def test_rollback_to_before_the_promotion_waits_for_the_promoted_member(
+    tmp_path, monkeypatch
+):
+    """Only the promotion deletes the record of member 0, which then misses a write."""
+    async with create_cluster(tmp_path, 3) as cluster:
+        await demote_members(cluster, 2)
+        await cluster.write_key(0, "key", b"old")
+        await cluster.stop_members(0, 1)
+        cluster.save_disk(1)
+        monkeypatch.setattr(EtcdMember.__init__, "__defaults__", (lambda: False,))
+        cluster.start_members(0, 1, 2)
+        await cluster.wait_until_ready()
+        await cluster.stop_members(0)
+        await cluster.write_key(1, "key", b"acknowledged")
+        await cluster.stop_members(1, 2)
+        cluster.roll_back_disk(1)
+        monkeypatch.setattr(admission, "SILENT_REPLICA_TIMEOUT", 0)
+        cluster.start_members(0, 1)
+        await assert_no_election(cluster)
+        cluster.start_members(2)
+        assert await cluster.read_key(0, "key") == b"acknowledged"
+
+
+async def test_rollback_to_before_the_demotion_waits_for_the_other_voter(tmp_path, monkeypatch):
+    async with create_cluster(tmp_path, 3) as cluster:
+        await cluster.stop_members(1)
+        cluster.save_disk(1)
+        cluster.start_members(1)
+        await cluster.wait_until_ready()
+        await demote_members(cluster, 2)
+        await cluster.write_key(0, "key", b"acknowledged")
+        await cluster.stop_members(0, 1)
+        cluster.roll_back_disk(1)
+        monkeypatch.setattr(admission, "SILENT_REPLICA_TIMEOUT", 0)
+        cluster.start_members(1, 2)
+        await assert_no_election(cluster)
+        cluster.start_members(0)
+        assert await cluster.read_key(2, "key") == b"acknowledged"
+
+
+async def test_peers_complete_a_demotion_whose_planner_has_paused(tmp_path):
+    async with create_cluster(tmp_path, 3) as cluster:
+        await cluster.stop_members(2)
+        await cluster.write_key(0, "key", b"value")
+        gateway = PausingGateway(cluster.members[0].gateway, "cluster/member/remove")
+        url = cluster.configs[2].address.peer_url
+        demotion = asyncio.create_task(
+            membership.remove_selected_member(
+                gateway, lambda members: next(m for m in members if m.peer_url == url), 2
+            )
+        )
+        await asyncio.wait_for(gateway.is_paused.wait(), TIMEOUT)
+        cluster.start_members(2)
+        await wait_until(lambda: (cluster.configs[2].data_directory / "etcd/discarded").exists())
+        await cluster.wait_until_ready()
+        gateway.is_resumed.set()
+        await demotion
+        assert await count_voters(cluster) == 3
