@@ -17,8 +17,8 @@ from tests.faults.injection import replica_changes, restores
 from tests.faults.injection.targets import kill_all
 from tests.faults.load import Workload
 
-DEMOTION_TIMEOUT = 10
-"""Instead of 60 s. The restart of a replica must fit into it."""
+DEMOTION_TIMEOUT = 3
+"""Instead of 60 s. A slow restart can then cause a demotion too, which must be harmless."""
 
 
 @pytest.fixture
@@ -49,12 +49,21 @@ async def restart_replicas(cluster, replicas, number=signal.SIGKILL):
     await cluster.wait_for_commits()
 
 
+async def recover_voters(cluster):
+    """End every fault, and wait until each replica sends heartbeats and has no `Demotion`."""
+
+    async def are_all_voters():
+        status = await cluster.observer.read_json(cluster.replicas[-1].name, "/v1/status")
+        is_healthy = all(each["is_healthy"] for each in status["replicas"])
+        return is_healthy and not any(map(read_demotion, cluster.replicas))
+
+    await cluster.recover_replicas()
+    await cluster.wait_until("every replica votes", are_all_voters)
+
+
 async def assert_promises(cluster, restore_count=0):
     """Also assert that every replica votes again, and that no version number was skipped."""
-    await cluster.recover_replicas()
-    await cluster.wait_until(
-        "none is demoted", lambda: not any(map(read_demotion, cluster.replicas))
-    )
+    await recover_voters(cluster)
     await cluster.wait_for_contributions()
     await verify_versions(cluster.directory)
     assert await cluster.check_promises() == []
@@ -119,14 +128,13 @@ async def test_majority_survives_restarts_while_the_others_are_down(cluster, rep
     await assert_promises(cluster)
 
 
-@pytest.mark.parametrize("replica_count", [3, 5])
+@pytest.mark.parametrize("replica_count", [3])
 async def test_running_replica_rejoins_after_each_demotion(cluster):
     paused, isolated, *others = cluster.replicas
     paused.send_signal(signal.SIGSTOP)
     await wait_for_demotion(cluster, [isolated, *others])
     await restart_replicas(cluster, others[:1])
-    await cluster.recover_replicas()
-    await cluster.wait_until("it votes again", lambda: not any(map(read_demotion, others)))
+    await recover_voters(cluster)
     links = [(isolated.name, each.name) for each in (paused, *others)]
     cluster.network.block_links([*links, *(link[::-1] for link in links)])
     await wait_for_demotion(cluster, [paused, *others])

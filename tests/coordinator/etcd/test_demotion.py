@@ -6,8 +6,10 @@ import pytest
 
 from fedspectra.coordinator.etcd import admission, membership
 from fedspectra.coordinator.etcd.member import EtcdMember
+from fedspectra.coordinator.etcd.member_rule import ClusterMember, plan_demotion
 from tests.support.coordinator.etcd.member import OBSERVATION_SECONDS
 from tests.support.coordinator.etcd.member_cluster import MemberCluster, PausingGateway
+from tests.support.coordinator.etcd.small_quorums import create_configuration
 from tests.support.polling import TIMEOUT, wait_until
 
 DEMOTION_TIMEOUT = 4.0
@@ -61,12 +63,19 @@ async def test_bare_majority_restarts_after_one_demotion(tmp_path, replica_count
         assert {await cluster.read_key(index, "key") for index in cluster.members} == {b"value"}
 
 
-async def test_none_of_four_voters_is_demoted(tmp_path):
-    async with create_cluster(tmp_path, 4) as cluster:
-        await cluster.stop_members(3)
-        await asyncio.sleep(1.5 * DEMOTION_TIMEOUT)
-        assert await count_voters(cluster) == 4
-        assert list_records(cluster) == [None] * 3
+@pytest.mark.parametrize(
+    ("replica_count", "member_count", "following_count", "is_demoted"),
+    [(3, 3, 2, True), (5, 5, 3, True), (4, 4, 3, False), (5, 4, 3, False), (3, 3, 1, False)],
+)
+def test_only_one_of_an_odd_number_of_voters_is_demoted_beside_a_quorum(
+    replica_count, member_count, following_count, is_demoted
+):
+    configuration = create_configuration(replica_count)
+    replicas = configuration.replicas[:member_count]
+    members = [ClusterMember(index, each.peer_url, False) for index, each in enumerate(replicas)]
+    following_names = configuration.names[1 : 1 + following_count]
+    member = plan_demotion(members, configuration, ["0"], following_names)
+    assert member == (members[0] if is_demoted else None)
 
 
 async def test_disk_that_is_rolled_back_after_the_demotion_catches_up(tmp_path):

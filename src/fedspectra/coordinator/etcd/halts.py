@@ -38,7 +38,7 @@ def describe_halt(statuses: Mapping[str, MemberStatus], configuration: Configura
             if latest_name and len(statuses) >= majority:
                 step += f". If no machine is available, {restore}"
     elif len(log_names) >= majority:
-        step = f"if this lasts, remove the cause that the log of {latest_name} names"
+        step = f"if this lasts, remove the cause that the logs name, first that of {latest_name}"
     elif latest_name:
         step = f"if this lasts, {restore}"
     elif damaged_names or epoch:
