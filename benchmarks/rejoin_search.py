@@ -9,7 +9,12 @@ from concurrent.futures import ProcessPoolExecutor
 from itertools import product
 
 from tests.faults.model.faults import FAULT_KINDS, KINDS_WITHOUT_RESTORES
-from tests.faults.model.reverted_fixes import REVERTED_FIXES, SEQUENCES, search_without_fix
+from tests.faults.model.reverted_fixes import (
+    ADDITION_BESIDE_DEMOTION,
+    REVERTED_FIXES,
+    SEQUENCES,
+    search_without_fix,
+)
 from tests.faults.model.search import Bounds, SearchResult, search_states
 
 CHANGES = [(3, "add"), (3, "move"), (3, "move lost"), (4, "remove"), (4, "remove lost"), (4, "add")]
@@ -32,6 +37,20 @@ def list_change_bounds(is_quick: bool) -> list[Bounds]:
         *(Bounds(5, 1, ("remove", kind)) for kind in ("crash", "rollback")),
         *(Bounds(4, 1, ("move", kind)) for kind in ("crash", "rollback")),
         *bounds,
+    ]
+
+
+def list_demotion_bounds() -> list[Bounds]:
+    """Return the searches in which a voter is demoted."""
+    rollback = ("version", "rollback")
+    return [
+        ADDITION_BESIDE_DEMOTION,
+        Bounds(3, 0, ("demotion", "demotion", *rollback)),
+        Bounds(3, 1, ("demotion", "crash", "rollback")),
+        Bounds(3, 1, ("demotion", "add")),
+        Bounds(5, 0, ("demotion", *rollback)),
+        *(Bounds(3, 1, ("demotion", kind)) for kind in FAULT_KINDS),
+        *(Bounds(3, 1, (kind, "demotion")) for kind in FAULT_KINDS),
     ]
 
 
@@ -76,6 +95,7 @@ def main() -> None:
     arguments = parser.parse_args()
     with ProcessPoolExecutor(arguments.processes) as pool:
         bounds = list_change_bounds(arguments.quick) + list_bounds(arguments.quick)
+        bounds += [] if arguments.quick else list_demotion_bounds()
         outcomes = list(pool.map(run_search, bounds))
         reverted = list(pool.map(search_without_fix, REVERTED_FIXES))
     summary = {

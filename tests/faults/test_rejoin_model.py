@@ -44,6 +44,17 @@ SEARCHES = {
         Bounds(3, 0, ("restore beside empty disks", "empty disk")),
         Bounds(3, 0, ("add", "empty disk")),
     ],
+    "demotions": [
+        Bounds(3, 1, ("demotion", "rollback")),
+        Bounds(3, 1, ("demotion", "crash")),
+        Bounds(3, 1, ("empty disk", "demotion")),
+        Bounds(3, 0, ("demotion", "restore")),
+        Bounds(3, 0, ("demotion", "move lost")),
+        Bounds(3, 1, ("lost replica", "settled demotion", "crash")),
+        Bounds(5, 1, ("lost replica", "lost replica", "settled demotion", "crash")),
+        Bounds(5, 1, ("lost replica", "settled demotion", "lost replica", "crash")),
+        Bounds(5, 1, ("lost replica", "settled demotion", "rollback")),
+    ],
     "changes of the replicas": [
         Bounds(3, 1, ("add", "rollback")),
         Bounds(3, 1, ("add", "remove")),

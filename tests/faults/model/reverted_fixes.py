@@ -84,6 +84,10 @@ def ignore_lost_replica(select_counted_members):
     return select_as_if_running
 
 
+def accept_one_record(find_proven_demotion):
+    return lambda name, statuses, _: find_proven_demotion(name, statuses, 1)
+
+
 _FAILED_START = {"failures.record_failure": count_any_failure_as_damage}
 _UNCONDITIONAL_DISCARD = {"decisions.describe_later_data": return_false}
 
@@ -91,6 +95,9 @@ _SNAPSHOT_FAULTS = ("snapshot and crash", "version", "snapshot rollback")
 CONCURRENT_REJOINS = Bounds(5, 0, ("two empty disks", "delayed removal", *_SNAPSHOT_FAULTS))
 ROLLBACK_INTO_RESTORE = Bounds(4, 1, ("restore beside empty disks", "rollback"))
 RESTORE_BESIDE_DAMAGE = Bounds(3, 1, ("damaged disk", "restore"))
+ADDITION_BESIDE_DEMOTION = Bounds(
+    3, 0, ("lost replica", "settled demotion", "add", "version", "rollback")
+)
 SEQUENCES = [
     ROLLBACK_INTO_RESTORE,
     CONCURRENT_REJOINS,
@@ -173,6 +180,26 @@ REVERTED_FIXES = {
         {"decisions.select_counted_members": ignore_lost_replica},
         Bounds(4, 1, ("remove lost", "crash")),
         "never commits again",
+    ),
+    "replica is promoted before a quorum has deleted its records": (
+        {"tests.faults.model.demotions.list_deleting_voters": save_only_on_leader},
+        Bounds(3, 1, ("demotion", "rollback")),
+        "can be elected without a committed version",
+    ),
+    "own record of a demotion permits a start": (
+        {"start_rule.find_proven_demotion": accept_one_record},
+        Bounds(3, 1, ("demotion", "rollback")),
+        "can be elected without a committed version",
+    ),
+    "restart ignores a demotion": (
+        {"start_rule.find_proven_demotion": return_false},
+        Bounds(3, 1, ("lost replica", "settled demotion", "crash")),
+        "never commits again",
+    ),
+    "fourth replica joins two voters without the placeholder": (
+        {"member_rule.needs_placeholder": return_false},
+        ADDITION_BESIDE_DEMOTION,
+        "can be elected without a committed version",
     ),
 }
 """Name to the replaced functions, the bounds that suffice, and the expected violation."""
