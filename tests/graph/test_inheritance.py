@@ -1,8 +1,11 @@
 """A graph reuses the indexes of an earlier one, in the writing process and in a reading one."""
 
 import numpy as np
+import polars as pl
 import pytest
+from msgspec.structs import replace
 
+from fedspectra.graph.differences import find_changed_accounts
 from fedspectra.graph.index.adjacency import Adjacency
 from fedspectra.graph.index.node_table import NodeTable
 from fedspectra.graph.store import GraphStore
@@ -65,3 +68,23 @@ def test_reader_follows_an_append_without_indexing_all_nodes(bank, monkeypatch, 
 
     assert describe_graph(graph) == expected
     assert graph.labels is earlier.labels
+
+
+@pytest.mark.parametrize("column", ["x", "label", "labelled_at"])
+def test_account_update_resolves_the_labels_again_only_if_it_changes_one(bank, monkeypatch, column):
+    monkeypatch.setattr("fedspectra.graph.ingest.account_updates._MIN_ACCOUNTS_PER_UPDATE", 1)
+    bank.source = replace(bank.source, account_updates=True)
+    (path,) = bank.source.accounts.iterdir()
+    accounts = pl.read_parquet(path).with_columns(labelled_at=pl.lit(1.7e9))
+    accounts.write_parquet(path)
+    earlier = bank.ingest()
+    assert earlier.labels[2] == 0
+    bank.write_part(bank.source.accounts, accounts[2].with_columns(pl.col(column) + 1))
+
+    graph = bank.ingest()
+
+    expected = GraphStore(bank.store.directory).get_latest()
+    assert (graph.labels is earlier.labels) == (column == "x")
+    assert graph.labels.tolist() == expected.labels.tolist()
+    np.testing.assert_array_equal(graph.label_times, expected.label_times)
+    assert find_changed_accounts(graph, earlier).tolist() == [2]

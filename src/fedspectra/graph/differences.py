@@ -121,7 +121,11 @@ def find_changed_accounts(graph: Graph, earlier: Graph) -> Int64Array:
         if accounts.updates:
             count = earlier_accounts.updates.rows.length if earlier_accounts.updates else 0
             changed.append(graph.storage.arrays[accounts.updates.rows][count:])
-        if (layout.labels, accounts.order) != (earlier_layout.labels, earlier_accounts.order):
+        is_relabelled = (layout.labels, accounts.order) != (
+            earlier_layout.labels,
+            earlier_accounts.order,
+        )
+        if is_relabelled and labels is not earlier_labels:
             changed.append(np.flatnonzero(labels[: len(earlier_labels)] != earlier_labels))
         return np.unique(np.concatenate(changed))
 

@@ -435,8 +435,9 @@ class GraphStore:
 
     def _open_record(self, record: SnapshotRecord, indexes: NodeIndexes | None = None) -> Graph:
         indexes = indexes or NodeIndexes()
-        if earlier := self._find_predecessor(record.layout.snapshot, lambda _: True):
-            earlier.storage.share_values(record.layout, indexes)
+        earlier = self._find_predecessor(record.layout.snapshot, lambda _: True)
+        if earlier and earlier.storage.layout.accounts == record.layout.accounts:
+            indexes.account_values = earlier.storage.account_values
         snapshot = LoadedSnapshot(record.layout, FileStorage(self._arrays, self._mappings), indexes)
         check_memory(snapshot.byte_count, len(snapshot.account_nodes))
         self._verifier.verify_arrays(snapshot.arrays, record.checksums)

@@ -128,9 +128,7 @@ class Graph:
 
     def read_undecided_keys(self) -> NDArray[np.uint64]:
         """Return the node keys of `undecided_accounts`, and of such ids that are no account."""
-        orders = self.storage.layout.get_orders().values()
-        keys = (self.storage.arrays[order.undecided_keys] for order in orders)
-        return np.concatenate([np.empty(0, np.uint64), *keys])
+        return self.storage.read_undecided_keys()
 
     def read_unmatched_labels(self) -> LabelRows:
         """Return the effective label of each id that is in the labels table but is no account."""

@@ -57,13 +57,6 @@ class LoadedSnapshot:
     def byte_count(self) -> int:
         return sum(values.nbytes for values in self.arrays.values())
 
-    def share_values(self, layout: SnapshotLayout, indexes: NodeIndexes) -> None:
-        """Give the `indexes` of a later `layout` the values and labels that it has not changed."""
-        if layout.accounts == self.layout.accounts:
-            indexes.account_values = self.account_values
-            if layout.labels == self.layout.labels:
-                indexes.labels = self.indexes.labels
-
     def inherit_indexes(self, earlier: "LoadedSnapshot") -> None:
         """Extend the indexes of `earlier`, unless the nodes were renumbered or another has done so.
 
@@ -80,6 +73,28 @@ class LoadedSnapshot:
                 rows.add_nodes(len(self.node_keys))
                 rows.add_accounts(self.account_nodes[account_count:], account_count)
                 self.indexes.account_rows = rows
+        if self._has_same_labels(earlier):
+            self.indexes.labels = earlier.indexes.labels
+
+    def _has_same_labels(self, earlier: "LoadedSnapshot") -> bool:
+        """Return True if at most account updates without a new label or conflict came between."""
+        own, other = (
+            (each.accounts.nodes, each.accounts.labels, each.accounts.label_times, each.labels)
+            for each in (self.layout, earlier.layout)
+        )
+        updates = self.layout.accounts.updates
+        rows = self.arrays[updates.rows] if updates else slice(0)
+        values, others = self.account_values, earlier.account_values
+        return (
+            own == other
+            and np.array_equal(self.read_undecided_keys(), earlier.read_undecided_keys())
+            and np.array_equal(values.labels[rows], others.labels[rows])
+            and (
+                values.label_times is None
+                or others.label_times is None
+                or values.label_times[rows].tobytes() == others.label_times[rows].tobytes()
+            )
+        )
 
     def find_nodes(self, keys: NDArray[np.uint64]) -> NDArray[np.int32]:
         """Return the node of each key, or -1."""
@@ -139,12 +154,15 @@ class LoadedSnapshot:
             rows = rows[select_latest_rows(keys[rows], times[rows])]
         return LabelRows(keys[rows], arrays[table.labels][rows], times[rows])
 
+    def read_undecided_keys(self) -> NDArray[np.uint64]:
+        keys = (self.arrays[order.undecided_keys] for order in self.layout.get_orders().values())
+        return np.concatenate([np.empty(0, np.uint64), *keys])
+
     @cached_property
     def undecided_accounts(self) -> NDArray[np.int32]:
-        keys = [self.arrays[order.undecided_keys] for order in self.layout.get_orders().values()]
-        if not any(map(len, keys)):
+        if len(keys := self.read_undecided_keys()) == 0:
             return np.empty(0, np.int32)
-        rows = self.find_accounts(np.concatenate(keys))
+        rows = self.find_accounts(keys)
         return np.unique(rows[rows >= 0])
 
     def find_accounts(self, keys: NDArray[np.uint64]) -> NDArray[np.int32]:
