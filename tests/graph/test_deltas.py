@@ -80,7 +80,7 @@ def test_failed_correction_leaves_the_previous_snapshot(bank, monkeypatch):
     description = describe_graph(add_parts(bank, 20))
     correct_part(bank, -1)
     with monkeypatch.context() as patch:
-        patch.setattr("fedspectra.graph.store.write_record", fail_write)
+        patch.setattr("fedspectra.graph.storage.records.write_record", fail_write)
         with pytest.raises(StorageError):
             bank.ingest()
     assert describe_graph(GraphStore(bank.store.directory).get_latest()) == description

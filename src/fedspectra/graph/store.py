@@ -63,7 +63,6 @@ from fedspectra.graph.storage.records import (
     SnapshotRecord,
     read_overlay,
     write_overlay,
-    write_record,
 )
 from fedspectra.graph.storage.retention import Retention
 from fedspectra.graph.storage.snapshot import LoadedSnapshot, NodeIndexes
@@ -418,7 +417,7 @@ class GraphStore:
         arrays = list(iter_references(record.layout))
         checksums = {array.name: checksums.get(array.name, 0) for array in arrays}
         record = replace(record, checksums=checksums)
-        write_record(self._snapshots, record)
+        self._records.write_record(self._snapshots, record)
         self._verifier.accept_arrays(arrays, checksums)
         self._latest = self._open_record(record, indexes)
         return self._latest
@@ -474,13 +473,8 @@ class GraphStore:
                 self._delete_unreferenced_arrays()
 
     def _delete_unreferenced_arrays(self) -> None:
-        layouts = [
-            self._records.read_record(path).layout
-            for path in _list_versions(self._snapshots).values()
-        ]
-        names = {
-            name for array in iter_references(tuple(layouts)) for name in array.list_file_names()
-        }
+        paths = _list_versions(self._snapshots).values()
+        names = {name for path in paths for name in self._records.list_file_names(path)}
         for path in self._arrays.iterdir():
             if path.name not in names:
                 path.unlink()

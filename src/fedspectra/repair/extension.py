@@ -68,6 +68,8 @@ def _count_expired_rows(earlier: Graph, snapshot: Graph) -> int | None:
 
     Parts are compared by content, so the result survives a compaction and a rebuild of the store.
     """
+    if shared_count := snapshot.count_shared_rows(earlier):
+        return earlier.snapshot_row_count - shared_count
     parts = [part for part in earlier.transfer_parts if part.start < part.stop]
     earlier_digests = [part.digest for part in parts]
     digests = [part.digest for part in snapshot.transfer_parts if part.start < part.stop]

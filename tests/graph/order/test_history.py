@@ -60,7 +60,7 @@ def test_failure_between_history_and_snapshot_loses_no_change(job, monkeypatch, 
         job.source = replace(job.source, label_sources=declarations, account_sources=declarations)
         job.expected[5] = 1
     with monkeypatch.context() as patch:
-        patch.setattr("fedspectra.graph.store.write_record", fail_write)
+        patch.setattr("fedspectra.graph.storage.records.write_record", fail_write)
         with pytest.raises(StorageError):
             job.ingest_values()
     job.check_values()

@@ -12,7 +12,7 @@ from fedspectra.graph.ingest.changes import TABLE_NAMES, IngestedSource, TableNa
 from fedspectra.graph.ingest.shrinkage import Peak
 from fedspectra.graph.overlay import AppliedOverlay
 from fedspectra.graph.storage.arrays import create_damage_error
-from fedspectra.graph.storage.layout import SnapshotLayout
+from fedspectra.graph.storage.layout import SnapshotLayout, iter_references
 from fedspectra.graph.storage.retention import Retention
 from fedspectra.graph.transfers import Overlay, Transfers
 from fedspectra.protocol.base import compute_digest
@@ -39,22 +39,41 @@ class _Envelope(msgspec.Struct):
     record: msgspec.Raw = msgspec.Raw()
 
 
-def write_record(directory: Path, record: SnapshotRecord) -> None:
+def write_record(directory: Path, record: SnapshotRecord) -> Path:
     content = msgspec.json.encode(record)
     envelope = _Envelope(FORMAT_VERSION, compute_digest(content), msgspec.Raw(content))
     name = f"{record.layout.snapshot:010}-{record.layout.compute_version()}.json"
     write_atomically(directory / name, msgspec.json.encode(envelope))
+    return directory / name
 
 
 class RecordCache:
-    """The last few records that were read. One with 8,064 part files has 3 MB."""
+    """The last few records, and the file names of many. One with 8,064 part files has 3 MB."""
 
     def __init__(self) -> None:
-        self._read_version = lru_cache(4)(lambda path, *identity: _read_record(path))
+        self._written: tuple[object, SnapshotRecord] | None = None
+        self._read_version = lru_cache(4)(lambda path, *_: _read_record(path))
+        self._list_names = lru_cache(64)(lambda path, *_: _list_file_names(self.read_record(path)))
+
+    def write_record(self, directory: Path, record: SnapshotRecord) -> None:
+        self._written = _identify_file(write_record(directory, record)), record
 
     def read_record(self, path: Path) -> SnapshotRecord:
-        status = path.stat()
-        return self._read_version(path, status.st_ino, status.st_size, status.st_ctime_ns)
+        identity, written = _identify_file(path), self._written
+        return written[1] if written and written[0] == identity else self._read_version(*identity)
+
+    def list_file_names(self, path: Path) -> set[str]:
+        """Return the array files to which the record at `path` refers."""
+        return self._list_names(*_identify_file(path))
+
+
+def _identify_file(path: Path) -> tuple[Path, int, int, int]:
+    status = path.stat()
+    return path, status.st_ino, status.st_size, status.st_ctime_ns
+
+
+def _list_file_names(record: SnapshotRecord) -> set[str]:
+    return {name for array in iter_references(record.layout) for name in array.list_file_names()}
 
 
 def _read_record(path: Path) -> SnapshotRecord:
