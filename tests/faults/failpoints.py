@@ -36,6 +36,7 @@ PACK_STEPS = {
     "delete_packed_blobs": _COORDINATOR + "storage.disk:DiskStore.delete_packed_blobs",
 }
 OPERATOR_STEPS = {
+    "switch_model": _COORDINATOR + "pipeline.amender:Amender.switch_model",
     "publish_configuration": _COORDINATOR + "storage.metadata:MetadataStore.publish_configuration",
 }
 CLIENT_STEPS = {

@@ -90,6 +90,16 @@ class PolicyChange(Event):
     policy: dict
 
 
+class ModelChange(Event):
+    """An operator proposed `model` as `proposed_version`, and `version` is the first to have it."""
+
+    proposed_version: int
+    version: int
+    model: dict
+    source_version: int | None
+    """Of a rollback."""
+
+
 class SigningKey(Event):
     """A key that was published after `latest_version`, between `start` and `end`."""
 
@@ -148,6 +158,7 @@ AnyEvent = (
     | EnrollmentChange
     | Rollback
     | PolicyChange
+    | ModelChange
     | SigningKey
     | Restore
     | Fault

@@ -1,6 +1,7 @@
 """A process of banks that run the real protocol client on synthetic updates."""
 
 import asyncio
+import dataclasses
 import logging
 import ssl
 import sys
@@ -23,6 +24,8 @@ from tests.faults.processes import ControlledProcess, serve_commands
 from tests.faults.stream import add_stream_report, count_versions
 from tests.faults.workload import create_update
 
+READY_PROBABILITY = 0.6
+"""That an update is ready for a proposed model, so that only some rounds have a ready quorum."""
 RESTART_DELAY = 0.5
 """A revoked bank stops. It is restarted, because it may be enrolled again."""
 
@@ -91,6 +94,9 @@ class Load:
             await asyncio.sleep(duration)
             step = count_versions(self._directory / "base-versions", version.version)
             update = create_update(client, step, version.parameters, random)
+            if (proposal := version.policy.proposal) and random.random() < READY_PROBABILITY:
+                report = msgspec.structs.replace(update.report, ready_proposal=proposal.version)
+                update = dataclasses.replace(update, report=report)
             return (
                 add_stream_report(update, client, version, step) if workload.is_stream else update
             )

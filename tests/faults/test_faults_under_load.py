@@ -9,7 +9,7 @@ from tests.faults.cluster import (
     run_cluster,
     verify_versions,
 )
-from tests.faults.injection.catalog import FAULT_GROUPS, inject_fault
+from tests.faults.injection.catalog import FAULT_GROUPS, MODEL_FAULTS, inject_fault
 from tests.faults.load import Workload
 from tests.faults.workload import create_parameters
 
@@ -29,6 +29,18 @@ async def test_promises_hold_under_faults(tmp_path, group, replica_count):
         await cluster.wait_for_contributions()
         await verify_versions(tmp_path)
         assert await cluster.check_promises() == []
+
+
+async def test_promises_hold_while_the_model_changes(tmp_path):
+    random = Random(0)
+    async with run_cluster(tmp_path, ClusterSettings()) as cluster:
+        await cluster.start_load(Workload())
+        for name in MODEL_FAULTS:
+            await inject_fault(cluster, name, random)
+        await cluster.wait_for_contributions()
+        await verify_versions(tmp_path)
+        assert await cluster.check_promises() == []
+        assert len(cluster.record.model_changes) == 2 * len(MODEL_FAULTS)
 
 
 async def test_promises_hold_in_paced_rounds(tmp_path):

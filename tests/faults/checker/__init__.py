@@ -14,6 +14,7 @@ from tests.faults.checker.audit import (
     check_policies,
     check_weights,
 )
+from tests.faults.checker.model_changes import check_model_changes
 from tests.faults.checker.quorum import check_quorum
 from tests.faults.checker.reconciliation import check_reconciliation
 from tests.faults.checker.record import Record, Violation
@@ -38,7 +39,13 @@ PROMISES = {
         check_stored_files,
     ),
     "identical_bytes": (check_identical_bytes, check_signatures),
-    "exactly_once": (check_uniqueness, check_receipts, check_models, check_evidence),
+    "exactly_once": (
+        check_uniqueness,
+        check_receipts,
+        check_models,
+        check_evidence,
+        check_model_changes,
+    ),
     "quorum": (check_quorum,),
     "auditable_and_private": (
         check_weights,

@@ -52,7 +52,10 @@ def check_policies(record: Record) -> Iterator[str]:
     manifests = (record.read_json(record.digests[each, "manifest"]) for each in record.versions)
     for parent, manifest in itertools.pairwise(manifests):
         version = manifest["version"]
-        for section, settings in record.policy_changes.get(version, parent["policy"]).items():
+        expected = record.policy_changes.get(version) or parent["policy"]
+        for section, settings in expected.items():
+            if version in record.model_changes and section in ("model", "proposal"):
+                continue  # See `check_model_changes`.
             # An upgrade adds and retires settings.
             for name in settings.keys() & manifest["policy"][section].keys():
                 if (value := manifest["policy"][section][name]) != settings[name]:

@@ -59,6 +59,12 @@ class Record:
         self.policy_changes = {
             each.version: each.policy for each in self.events[history.PolicyChange]
         }
+        self.model_changes = {each.version: each for each in self.events[history.ModelChange]}
+        for version, change in self.model_changes.items():
+            self.policy_changes[change.proposed_version] = {}
+            self.rollbacks[version] = (
+                version if change.source_version is None else change.source_version
+            )
         self.amendments = self.rollbacks.keys() | self.policy_changes.keys()
         self.clients = self.genesis.account_counts.keys() | {
             each.client for each in self.events[history.EnrollmentChange]
@@ -149,6 +155,8 @@ class Record:
     def get_origin(self, version: int) -> str:
         if version in self.restores:
             return "restore"
+        if version in self.model_changes and self.model_changes[version].source_version is None:
+            return "model_change"
         return "rollback" if version in self.amendments else "training"
 
     def list_commit_times(self) -> list[float]:

@@ -68,6 +68,8 @@ class Report(Schema):
     evidence: dict[Literal["stream", "append"], Evidence] | None = None
     feed: Feed | None = None
     release: Name | None = None
+    ready_proposal: int | None = None
+    holds_version: bool = False
 
 
 class Metadata(Schema):
@@ -97,7 +99,6 @@ class Totals(Schema):
 
 def check_traffic(record: Record) -> Iterator[str]:
     """An accepted update has the documented schema and sizes. Other requests are empty."""
-    shapes = {name: each.shape for name, each in record.read_tensors(record.genesis.model).items()}
     accepted = set()
     configurations = {
         each.reply
@@ -115,7 +116,12 @@ def check_traffic(record: Record) -> Iterator[str]:
             yield f"{exchange.client} sent an unexpected request to {exchange.path}"
     for digest in accepted:
         try:
-            _validate_payload(record.read_payload(digest), shapes, len(record.clients))
+            payload = record.read_payload(digest)
+            base = record.digests.get(
+                (payload.metadata["base_version"], "model"), record.genesis.model
+            )
+            shapes = {name: each.shape for name, each in record.read_tensors(base).items()}
+            _validate_payload(payload, shapes, len(record.clients))
         except (msgspec.DecodeError, ValueError) as error:
             yield f"the accepted update {digest} has unexpected content: {error}"
 

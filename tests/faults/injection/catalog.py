@@ -21,6 +21,7 @@ from tests.faults.injection import (
     disks,
     keys,
     messages,
+    model_changes,
     replica_changes,
     restores,
 )
@@ -32,7 +33,7 @@ async def inject_fault(cluster: Cluster, name: str, random: Random) -> None:
     start, version = time.monotonic(), cluster.observer.latest_version
     disks_before = _describe_disks(cluster)
     try:
-        await FAULTS[name](cluster, random)
+        await (FAULTS | MODEL_FAULTS)[name](cluster, random)
         await cluster.recover_replicas()
         await cluster.wait_for_commits()
         if _describe_disks(cluster) == disks_before:
@@ -148,4 +149,8 @@ FAULT_GROUPS = {
     ),
 }
 FAULTS = {name: fault for group in FAULT_GROUPS.values() for name, fault in group.items()}
+MODEL_FAULTS = _name_faults(
+    (model_changes.change_model, "pause", "before"), (model_changes.change_model, "crash", "after")
+)
+"""Not among `FAULTS`, whose `roll_back_model` expects one model."""
 FAULTS |= _name_faults(*itertools.product(keys.KEY_FAULTS, keys.KEY_KINDS))
