@@ -1,4 +1,4 @@
-"""The banks' matching sessions and one mailbox, in one process."""
+"""The banks' sessions and one mailbox, in one process."""
 
 import shutil
 import tempfile
@@ -16,7 +16,6 @@ from fedspectra.coordinator.mailbox import Mailbox
 from fedspectra.graph.version import Graph
 from fedspectra.matching.keys import BankKey
 from fedspectra.matching.parameters import PARAMETERS, Parameters
-from fedspectra.matching.session import MatchingSession
 from fedspectra.pki import layout
 from fedspectra.pki.authority import Authority, encode_certificate
 from fedspectra.pki.keys import encode_private_key
@@ -24,6 +23,9 @@ from fedspectra.protocol.evidence import SLOT_SECONDS, Evidence
 from fedspectra.protocol.kit import Enrollment
 from fedspectra.protocol.mailbox import Item, MailboxCursor, MailboxRequest
 from fedspectra.protocol.manifest import Contributor
+from fedspectra.reconciliation.reconciler import Findings
+from fedspectra.reconciliation.session import PeerSession, Round
+from fedspectra.reconciliation.timeline import Timeline
 
 START_TIME = 1_800_000_000
 """The wall clock of all banks at step 0, whatever their timestamps are."""
@@ -49,17 +51,22 @@ def create_bank_key(authority: Authority, name: str, private_key=None, role="ban
 
 
 class MatchingNetwork:
-    """Runs the rounds of `bank_ids` in lockstep. Each round delivers their items twice."""
+    """Runs the rounds of `bank_ids` in lockstep. Each round delivers their items twice.
 
-    def __init__(self, bank_ids: Iterable[str], parameters: Parameters = PARAMETERS) -> None:
+    Without `parameters`, the banks send no hashes.
+    """
+
+    def __init__(self, bank_ids: Iterable[str], parameters: Parameters | None = PARAMETERS) -> None:
+        self._parameters = parameters
         self.authority, self.mailbox = Authority.create(), Mailbox()
         self.keys = {name: create_bank_key(self.authority, name) for name in bank_ids}
-        self.sessions = {name: MatchingSession(key, parameters) for name, key in self.keys.items()}
+        self.sessions = {name: PeerSession(key, parameters) for name, key in self.keys.items()}
         self.enrollments = {name: Enrollment(1, "") for name in self.keys}
         self.sent_items: dict[str, list[Item]] = {}
         """By sender, the items that `deliver_items` will post."""
         self.request_bytes: dict[str, list[int]] = defaultdict(list)
         self.cpu_seconds: dict[str, list[float]] = defaultdict(list)
+        self.findings: dict[str, Findings] = {}
         self._cursors, self._replies = defaultdict(MailboxCursor), defaultdict(list)
 
     def run_round(
@@ -68,10 +75,12 @@ class MatchingNetwork:
         graphs: Mapping[str, Graph],
         entries: Mapping[str, Contributor | None],
         change_items: Callable[[str, list[Item]], list[Item]] = lambda bank_id, items: items,
+        timelines: Mapping[str, Timeline | None] | None = None,
     ) -> dict[str, dict[str, Evidence]]:
         """Return the evidence in round `step` of each bank of `graphs` that takes part.
 
-        `change_items` returns what is posted in place of a bank's items.
+        `change_items` returns what is posted in place of a bank's items. Only the banks with
+        `timelines` send counts.
         """
         sessions = {name: each for name, each in self.sessions.items() if name in graphs}
         evidence, now = {}, START_TIME + SLOT_SECONDS * step
@@ -80,10 +89,13 @@ class MatchingNetwork:
             self.request_bytes[name].append(0)
         for is_final in (False, True):
             for name, session in sessions.items():
-                started_at, graph, entry = time.process_time(), graphs[name], entries.get(name)
-                items = session.exchange_rows(graph, now, self._replies.pop(name, []), entry)
-                if is_final:
-                    evidence[name] = session.assess_rows(graph, entry)
+                started_at = time.process_time()
+                pinned = Round(graphs[name], (timelines or {}).get(name), now, entries.get(name))
+                items, findings = session.exchange_items(
+                    pinned, self._replies.pop(name, []), is_final
+                )
+                if findings:
+                    evidence[name], self.findings[name] = findings.evidence, findings
                 self.cpu_seconds[name][-1] += time.process_time() - started_at
                 self.request_bytes[name][-1] += len(msgspec.msgpack.encode(items))
                 self.sent_items[name] = change_items(name, items)
@@ -91,8 +103,10 @@ class MatchingNetwork:
         return evidence
 
     def restart_bank(self, bank_id: str) -> None:
-        """Discard all state of `bank_id` except its entry in `keys`."""
-        self.sessions[bank_id] = MatchingSession(self.keys[bank_id])
+        """Discard all state of `bank_id` that a client does not store."""
+        self.sessions[bank_id] = PeerSession(
+            self.keys[bank_id], self._parameters, self.sessions[bank_id].reconciler.memory
+        )
         self._cursors[bank_id], self._replies[bank_id] = MailboxCursor(), []
 
     def deliver_items(self, step: int) -> None:

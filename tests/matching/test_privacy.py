@@ -9,13 +9,13 @@ from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 from cryptography.hazmat.primitives.hashes import SHA256
 
 from benchmarks.matching.network import create_bank_key
-from fedspectra.matching.envelopes import ACCOUNTS, decode_envelope
+from fedspectra.matching.envelopes import ACCOUNTS
 from fedspectra.matching.keys import _CONTEXT, PairKey
-from fedspectra.matching.peers import PeerDirectory
 from fedspectra.matching.sampling import Request, RowSampler
 from fedspectra.pki.authority import Authority
 from fedspectra.pki.keys import create_private_key
-from fedspectra.protocol.mailbox import Item
+from fedspectra.protocol.mailbox import Item, MailboxCursor, MailboxReply
+from fedspectra.reconciliation.session import Bundle, PeerSession
 from tests.support.matching import Consortium, create_payments
 
 ENVELOPE_TYPE = b"\x03"
@@ -51,7 +51,8 @@ def test_only_the_recipient_can_read_an_envelope_or_test_a_guessed_transfer(cons
     network, ciphertext = consortium.network, list_ciphertexts(consortium, "banka", "bankb")[-1]
     keys, offer = network.keys, network.keys["banka"].offer
     pair_key = keys["bankb"].derive_pair_key("banka", offer)
-    hashes = collect_hashes(decode_envelope(pair_key.decrypt_envelope(ciphertext)).groups)
+    bundle = msgspec.msgpack.decode(pair_key.decrypt_envelope(ciphertext), type=Bundle)
+    hashes = collect_hashes(bundle.hashes[0].groups)
     assert len(hashes) > 5
     assert hash_last_part(consortium, pair_key) == hashes
 
@@ -125,16 +126,22 @@ def test_offer_needs_the_certified_key_of_the_named_bank(consortium):
 )
 def test_authentic_but_malformed_envelope_counts_as_lost(consortium, index, value):
     keys = consortium.network.keys
-    directory = PeerDirectory(keys["bankb"])
-    directory.add_members({"banka": ("BANKA",)})
-    directory.open_item(Item("banka", b"\x01" + keys["banka"].offer))
+    session = PeerSession(keys["bankb"])
+
+    def open_content(content):
+        members, items = {"banka": ("BANKA",)}, [Item("banka", content)]
+        return session._open_replies(
+            [MailboxReply(cursor=MailboxCursor(), members=members, items=items)]
+        )
+
+    open_content(b"\x01" + keys["banka"].offer)
     ciphertext = list_ciphertexts(consortium, "banka", "bankb")[-1]
-    assert directory.open_item(Item("banka", ENVELOPE_TYPE + ciphertext))
-    fields = msgspec.msgpack.decode(directory.peers[0].key.decrypt_envelope(ciphertext))
-    fields[index] = value
+    ((peer, _),) = open_content(ENVELOPE_TYPE + ciphertext)
+    fields = msgspec.msgpack.decode(peer.key.decrypt_envelope(ciphertext))
+    fields[1][0][index] = value
     sending_key = keys["banka"].derive_pair_key("bankb", keys["bankb"].offer)
     content = ENVELOPE_TYPE + sending_key.encrypt_envelope(msgspec.msgpack.encode(fields))
-    assert directory.open_item(Item("banka", content)) is None
+    assert open_content(content) == []
 
 
 def test_peer_cannot_get_further_hashes_with_a_second_key_under_its_certificate(consortium):

@@ -43,6 +43,7 @@ class Mailbox:
         self._codes: dict[ClientId, tuple[str, ...]] = {}
         """The codes of the members: the banks that have sent a request."""
         self._member_log: list[ClientId] = []
+        self._notes: dict[ClientId, bytes] = {}
 
     def handle_request(
         self,
@@ -62,6 +63,10 @@ class Mailbox:
 
         if not is_enrolled(bank):
             return MailboxReply(cursor=request.cursor)
+        if request.reads_note:
+            return MailboxReply(cursor=request.cursor, note=self._notes.get(bank))
+        if request.note is not None:
+            self._notes[bank] = request.note
         codes = tuple(sorted(enrollments[bank].list_codes(bank)))
         if self._codes.get(bank) != codes:
             self._codes[bank] = codes

@@ -64,16 +64,9 @@ class Envelope(msgspec.Struct, frozen=True, array_like=True):
     status: Status | None
     groups: list[Group]
 
-
-_decoder = msgspec.msgpack.Decoder(Envelope)
-
-
-def decode_envelope(plaintext: bytes) -> Envelope:
-    """Return the envelope in `plaintext`, or raise ValueError."""
-    envelope = _decoder.decode(plaintext)
-    if (envelope.sequence is None) != (envelope.status is None):
-        raise ValueError("an envelope must have both sequence and status, or neither")
-    return envelope
+    def __post_init__(self) -> None:
+        if (self.sequence is None) != (self.status is None):
+            raise ValueError("an envelope must have both sequence and status, or neither")
 
 
 def build_rows(groups: Iterable[tuple[int, int, int, Group]]) -> Records:

@@ -16,7 +16,6 @@ from fedspectra.matching.parameters import Parameters
 from fedspectra.matching.peers import Peer, PeerDirectory
 from fedspectra.matching.sampling import HISTORY_SLOTS, Request, RowSampler, list_key_kinds
 from fedspectra.protocol.evidence import SLOTS_PER_DAY
-from fedspectra.protocol.mailbox import Item
 
 _MIN_MATCHED_SHARE = 0.5
 _REFERENCE_PENALTY = 0.03
@@ -43,8 +42,8 @@ class Exchange:
         self.matcher = Matcher(slot, open_rates, parameters)
         self._sampler = RowSampler(parameters.bulk_factor)
         self._streaming_peers: set[int] = set()
-        self.has_new_members = True
-        """Whether the history must be searched for counterparties again."""
+        self._member_serial = -1
+        """That of `directory` when the history was last searched for counterparties."""
         for peer in directory.keyed_peers:
             peer.channel = None
 
@@ -55,8 +54,8 @@ class Exchange:
         slot: int,
         envelopes: Sequence[tuple[Peer, Envelope]],
         excluded_slots: list[range],
-    ) -> list[Item]:
-        """Pass the new rows of `slot` to `matcher`, and return the items to send.
+    ) -> list[tuple[Peer, Envelope]]:
+        """Pass the new rows of `slot` to `matcher`, and return the envelopes to send.
 
         Args:
             start: The first row of `graph` that the previous call lacked.
@@ -97,12 +96,13 @@ class Exchange:
         skipped = {peer.index for peer in starting}
         self._add_rows(slot, {i: each for i, each in exports.items() if i not in skipped}, accepted)
 
-        items, status = directory.exchange_keys(counterparties), self.matcher.get_status()
+        directory.request_keys(counterparties)
+        results, status = [], self.matcher.get_status()
         for peer, channel in channels.items():
             groups = (exports if channel.sent_count else histories).get(peer.index, [])
             groups = [each for each in groups if each.key_kind in channel.peer_key_kinds]
-            items += map(peer.encrypt_envelope, channel.create_envelopes(status, groups))
-        return items
+            results += [(peer, each) for each in channel.create_envelopes(status, groups)]
+        return results
 
     def _replace_channels(self, graph: Graph, slot: int) -> list[int]:
         """Give a new channel to each peer that needs one.
@@ -116,9 +116,9 @@ class Exchange:
             or peer.channel.is_broken
             or (peer.renewal_slot is not None and slot >= peer.renewal_slot)
         ]
-        if not peers and not self.has_new_members:
+        if not peers and self._member_serial == self._directory.member_serial:
             return []
-        self.has_new_members = False
+        self._member_serial = self._directory.member_serial
         levels = self._sampler.select_levels(graph, self._directory.map_codes(graph.bank_codes))
         for peer in peers:
             peer.channel = Channel(levels.get(peer.index, 0), list_key_kinds(graph))

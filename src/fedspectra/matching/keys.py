@@ -90,6 +90,10 @@ class BankKey:
         self.offer = msgspec.msgpack.encode(_Offer(encoded_certificate, public_key, signature))
         """What a peer passes to `derive_pair_key`. It is public."""
 
+    def derive_note_key(self) -> PairKey:
+        """Return the key of the note that the bank leaves for itself in the mailbox."""
+        return PairKey(self._key.private_bytes_raw(), self.name, self.name)
+
     def derive_pair_key(self, peer_name: str, peer_offer: bytes) -> PairKey:
         """Return the key shared with the bank `peer_name`, whose `offer` is `peer_offer`.
 

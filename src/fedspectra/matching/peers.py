@@ -1,20 +1,15 @@
 """The other banks that take part: their codes, and the pair key and channel of each."""
 
-import logging
 from collections import Counter
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
 
-import msgspec
 import numpy as np
 
 from fedspectra.matching.channel import MAX_RETRY_ROUNDS, RETRY_ROUNDS, Channel
-from fedspectra.matching.envelopes import Envelope, decode_envelope
 from fedspectra.matching.keys import BankKey, PairKey
 from fedspectra.matching.sampling import NO_PEER, Indices
 from fedspectra.protocol.mailbox import Item
-
-logger = logging.getLogger(__name__)
 
 _KEY_REQUEST, _KEY_REPLY, _ENVELOPE = b"\x01", b"\x02", b"\x03"
 """The first byte of an item. Both key messages have the sender's offer."""
@@ -34,11 +29,10 @@ class Peer:
     key_request_round: int = 0
     key_retry_rounds: int = RETRY_ROUNDS
 
-    def encrypt_envelope(self, envelope: Envelope) -> Item:
-        """Return the item that carries `envelope` to this peer, whose `key` must be known."""
+    def encrypt_item(self, plaintext: bytes) -> Item:
+        """Return the item that carries `plaintext` to this peer, whose `key` must be known."""
         assert self.key is not None
-        content = self.key.encrypt_envelope(msgspec.msgpack.encode(envelope))
-        return Item(self.name, _ENVELOPE + content)
+        return Item(self.name, _ENVELOPE + self.key.encrypt_envelope(plaintext))
 
 
 class PeerDirectory:
@@ -53,56 +47,66 @@ class PeerDirectory:
         self._requesting_peers: dict[int, Peer] = {}
         self._round_count = 0
         self._code_peers: tuple[Sequence[str], Indices] | None = None
+        self._own_codes: tuple[str, ...] = ()
+        self.member_serial = 0
+        """Changes whenever a member is new, or has other codes."""
 
-    def add_members(self, members: Mapping[str, tuple[str, ...]]) -> bool:
-        """Record the bank codes of `members`, and return whether any of them is new or changed."""
-        is_changed = False
+    def get_peer(self, name: str) -> Peer:
+        """Return the peer `name`, which `add_members` has recorded."""
+        return self._peers_by_name[name]
+
+    def add_members(self, members: Mapping[str, tuple[str, ...]]) -> None:
+        """Record the bank codes of `members`."""
         for name, codes in members.items():
             peer = self._peers_by_name.get(name)
-            if name == self._key.name or (peer and peer.codes == codes):
-                continue
-            if peer is None:
-                peer = self._peers_by_name[name] = Peer(len(self.peers), name, codes)
-                self.peers.append(peer)
-            peer.codes, peer.channel, self._code_peers, is_changed = codes, None, None, True
-        return is_changed
+            if name == self._key.name:
+                self._own_codes, self._code_peers = codes, None
+            elif peer is None or peer.codes != codes:
+                if peer is None:
+                    peer = self._peers_by_name[name] = Peer(len(self.peers), name, codes)
+                    self.peers.append(peer)
+                peer.codes, peer.channel, self._code_peers = codes, None, None
+                self.member_serial += 1
 
     def map_codes(self, bank_codes: Sequence[str]) -> Indices:
-        """Return the peer of each of `bank_codes`, or `NO_PEER` unless exactly one has it."""
+        """Return the peer of each of `bank_codes`, or `NO_PEER` unless it alone has that code."""
         if self._code_peers is None or self._code_peers[0] != bank_codes:
             counts = Counter(code for peer in self.peers for code in peer.codes)
+            counts.update(self._own_codes)
             indices = {code: peer.index for peer in self.peers for code in peer.codes}
-            peers = [indices[code] if counts[code] == 1 else NO_PEER for code in bank_codes]
+            peers = [indices.get(i, NO_PEER) if counts[i] == 1 else NO_PEER for i in bank_codes]
             self._code_peers = bank_codes, np.array(peers, np.int64)
         return self._code_peers[1]
 
-    def open_item(self, item: Item) -> tuple[Peer, Envelope] | None:
-        """Process `item`, and return its sender and envelope if it has a valid one.
+    def open_item(self, item: Item) -> tuple[Peer, bytes] | None:
+        """Process `item`, and return its sender and plaintext unless it is a key message.
 
-        An invalid item counts as lost.
+        Raise ValueError if it is invalid, and OSError if its key cannot be pinned.
         """
         if (peer := self._peers_by_name.get(item.bank)) is None:
             return None
         item_type, content = item.content[:1], item.content[1:]
-        try:
-            if item_type == _ENVELOPE and peer.key:
-                return peer, decode_envelope(peer.key.decrypt_envelope(content))
-            if item_type in (_KEY_REQUEST, _KEY_REPLY):
-                self._set_key(peer, self._key.derive_pair_key(peer.name, content))
-                if item_type == _KEY_REQUEST:
-                    self._requesting_peers[peer.index] = peer
-                return None
-        except (ValueError, OSError) as error:
-            logger.warning("%s: ignoring an item from %s: %s", self._key.name, peer.name, error)
-        self._awaited_peers[peer.index] = peer  # Its key is unknown, or may have been replaced.
+        # Unless the item is valid, the peer's key is unknown or may have been replaced.
+        self._awaited_peers[peer.index] = peer
+        if item_type == _ENVELOPE and peer.key:
+            plaintext = peer.key.decrypt_envelope(content)
+            del self._awaited_peers[peer.index]
+            return peer, plaintext
+        if item_type in (_KEY_REQUEST, _KEY_REPLY):
+            self._set_key(peer, self._key.derive_pair_key(peer.name, content))
+            if item_type == _KEY_REQUEST:
+                self._requesting_peers[peer.index] = peer
         return None
 
-    def exchange_keys(self, counterparties: Sequence[int]) -> list[Item]:
-        """Return one round's key messages. `counterparties` index peers with which it has rows."""
-        self._round_count += 1
-        for index in counterparties:
+    def request_keys(self, indices: Iterable[int]) -> None:
+        """Make `exchange_keys` ask those of the peers with `indices` whose key is unknown."""
+        for index in indices:
             if self.peers[index].key is None:
                 self._awaited_peers[index] = self.peers[index]
+
+    def exchange_keys(self) -> list[Item]:
+        """Return one exchange's key messages."""
+        self._round_count += 1
         offer = self._key.offer
         items = [Item(peer.name, _KEY_REPLY + offer) for peer in self._requesting_peers.values()]
         self._requesting_peers.clear()

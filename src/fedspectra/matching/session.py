@@ -1,4 +1,4 @@
-"""A bank's part in matching: from its snapshots and its mailbox to evidence and items to send."""
+"""A bank's part in matching: snapshots and envelopes in, evidence and envelopes out."""
 
 from collections.abc import Sequence
 
@@ -10,16 +10,15 @@ from fedspectra.detection.matching_statistics import (
 )
 from fedspectra.graph.transfers import TransferPart
 from fedspectra.graph.version import Graph
+from fedspectra.matching.envelopes import Envelope
 from fedspectra.matching.exchange import Exchange
-from fedspectra.matching.keys import BankKey
 from fedspectra.matching.ledger import OWN, PEER
 from fedspectra.matching.matcher import Fault
 from fedspectra.matching.parameters import PARAMETERS, Parameters
-from fedspectra.matching.peers import PeerDirectory
+from fedspectra.matching.peers import Peer, PeerDirectory
 from fedspectra.matching.sampling import find_latest_time, list_key_kinds
 from fedspectra.protocol.evidence import SLOT_SECONDS, Cursor, Evidence, Interval, Score
 from fedspectra.protocol.incident import Incident
-from fedspectra.protocol.mailbox import Item, MailboxReply
 from fedspectra.protocol.manifest import Contributor
 
 _STATISTIC_NAMES = {OWN: UNMATCHED_ROWS, PEER: UNRECORDED_ROWS}
@@ -27,13 +26,13 @@ _MAX_CLOCK_REGRESSION_SLOTS = 2
 
 
 class MatchingSession:
-    """The matching state of the bank with `key`. None of it is stored.
+    """The matching state of the bank with `directory`. None of it is stored.
 
     After a restart, a corrected part or an acceptance, the banks exchange their histories again.
     """
 
-    def __init__(self, key: BankKey, parameters: Parameters = PARAMETERS) -> None:
-        self._directory, self._parameters = PeerDirectory(key), parameters
+    def __init__(self, directory: PeerDirectory, parameters: Parameters = PARAMETERS) -> None:
+        self._directory, self._parameters = directory, parameters
         self._exchange: Exchange | None = None
         self._parts: tuple[TransferPart, ...] = ()
         self._conditions: object = None
@@ -42,22 +41,21 @@ class MatchingSession:
         """The timestamp of the latest rows."""
 
     def exchange_rows(
-        self, graph: Graph, time: float, replies: Sequence[MailboxReply], entry: Contributor | None
-    ) -> list[Item]:
-        """Match the new rows of `graph` and of `replies`, and return the items for the mailbox.
+        self,
+        graph: Graph,
+        time: float,
+        envelopes: Sequence[tuple[Peer, Envelope]],
+        entry: Contributor | None,
+    ) -> list[tuple[Peer, Envelope]]:
+        """Match the new rows of `graph` and of `envelopes`, and return those to send.
 
         A round calls this twice, so that it also matches the peers' rows of the same round.
 
         Args:
             time: The Unix time, which counts as the arrival of the rows since the previous call.
-            replies: What the mailbox has returned since that call.
+            envelopes: Those that have arrived since that call, with their senders.
             entry: The latest decision about the bank.
         """
-        envelopes = []
-        for reply in replies:
-            if self._directory.add_members(reply.members) and self._exchange:
-                self._exchange.has_new_members = True
-            envelopes += [each for item in reply.items if (each := self._directory.open_item(item))]
         incidents, slot = entry.incidents if entry else (), int(time // SLOT_SECONDS)
         earlier_parts, self._parts = self._parts, graph.transfer_parts
         start = _find_new_rows(earlier_parts, self._parts)
@@ -81,9 +79,9 @@ class MatchingSession:
             exchange = Exchange(self._directory, slot, rates, self._parameters)
         self._slot = max(self._slot, slot)
         excluded_slots = [self._get_excluded_slots(each) for each in incidents]
-        items = exchange.exchange_rows(graph, start, self._slot, envelopes, excluded_slots)
+        results = exchange.exchange_rows(graph, start, self._slot, envelopes, excluded_slots)
         self._exchange = exchange
-        return items
+        return results
 
     def assess_rows(self, graph: Graph, entry: Contributor | None) -> dict[str, Evidence]:
         """Return the evidence by source. The arguments are those of the last `exchange_rows`."""

@@ -8,7 +8,8 @@ from fedspectra.protocol.base import Message
 
 SLOT_SECONDS = 300
 """The unit of accumulation, in the data's own time."""
-SLOTS_PER_DAY = 86_400 // SLOT_SECONDS
+HOUR_SECONDS, DAY_SECONDS = 3600, 86_400
+SLOTS_PER_DAY = DAY_SECONDS // SLOT_SECONDS
 HOURS_PER_WEEK = 168
 EPOCH_HOUR_OF_WEEK = 72
 """The hours from Monday 00:00 to Unix time 0, which is a Thursday."""

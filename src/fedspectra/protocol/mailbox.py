@@ -12,6 +12,7 @@ MAX_BATCH_BYTES = 4 << 20
 MAX_ITEM_BYTES = 2 << 20
 ITEM_OVERHEAD_BYTES = 256
 """What an item counts for in limits and quotas besides its content."""
+MAX_NOTE_BYTES = 64 << 10
 MAX_MAILBOX_REQUEST_BYTES = MAX_BATCH_BYTES + 2 * MAX_ITEM_BYTES
 
 
@@ -34,14 +35,18 @@ class MailboxCursor(Message, frozen=True, array_like=True):
     member_count: Annotated[int, Meta(ge=0)] = 0
 
 
-class MailboxRequest(Message, frozen=True, kw_only=True):
+class MailboxRequest(Message, frozen=True, kw_only=True, omit_defaults=True):
     """Posts `items`, acknowledges those up to `cursor`, and asks for the later ones."""
 
     cursor: MailboxCursor = MailboxCursor()
     items: list[Item] = []
+    note: Annotated[bytes, Meta(max_length=MAX_NOTE_BYTES)] | None = None
+    """Opaque content that replaces the bank's note, which only that bank can read."""
+    reads_note: bool = False
+    """Asks for the note, and for nothing else."""
 
 
-class MailboxReply(Message, frozen=True, kw_only=True):
+class MailboxReply(Message, frozen=True, kw_only=True, omit_defaults=True):
     """The items and members after a request's cursor, and the cursor for the next request."""
 
     cursor: MailboxCursor
@@ -49,3 +54,4 @@ class MailboxReply(Message, frozen=True, kw_only=True):
     members: dict[ClientId, tuple[str, ...]] = {}
     """The normalized bank codes of the banks that have joined, or whose codes have changed."""
     has_more: bool = False
+    note: bytes | None = None

@@ -26,6 +26,10 @@ FaultKind = Literal[
 ROW_FAULT_KINDS: tuple[FaultKind, ...] = ("duplicate", "phantom", "drop")
 """The kinds that add or remove rows. Repair handles only these."""
 
+_BankCount = Annotated[int, Meta(ge=0, lt=1 << 20)]
+CounterpartyCounts = tuple[_BankCount, _BankCount]
+"""Of a flagged bank: how many counterparties disagree with it, and how many it compares with."""
+
 MIN_ACCOUNT_COUNT = 20
 """Statistics over fewer accounts describe individuals, so such a graph is not reported."""
 MAX_SCORE = 1e12
@@ -163,6 +167,7 @@ class ScoreReport(Message, frozen=True, kw_only=True, omit_defaults=True):
     """The client's release. None for release 0.1, which does not name itself."""
     ready_proposal: Annotated[int, Meta(ge=0, lt=1 << 62)] | None = None
     """The `version` of the policy's proposal, if the bank can train that model."""
+    counterparty_counts: CounterpartyCounts | None = None
     holds_version: bool = False
     """Whether the bank's gate keeps the latest version from scoring its accounts."""
 

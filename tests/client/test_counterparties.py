@@ -5,11 +5,16 @@ from types import SimpleNamespace
 
 import pytest
 
-from fedspectra.client import matching
+from benchmarks.matching.network import create_bank_key
+from fedspectra.client import counterparties
+from fedspectra.pki.authority import Authority
 from fedspectra.protocol.errors import UnavailableError
 from fedspectra.protocol.evidence import Evidence
 from fedspectra.protocol.mailbox import Item
 from fedspectra.protocol.wire import RejectedError
+from fedspectra.reconciliation.daily_scorer import DailyMemory
+from fedspectra.reconciliation.reconciler import Findings
+from fedspectra.reconciliation.session import Round
 from tests.support.coordinator.cluster import create_update
 
 EVIDENCE = {"matching": Evidence()}
@@ -36,17 +41,19 @@ async def test_update_is_returned_although_the_mailbox_fails(
         return function()
 
     session = SimpleNamespace(
-        exchange_rows=lambda *_: [Item("b", b"rows")], assess_rows=lambda *_: EVIDENCE
+        exchange_items=lambda *_: ([Item("b", b"rows")], Findings(EVIDENCE)),
+        reconciler=SimpleNamespace(memory=DailyMemory()),
     )
-    monkeypatch.setattr(matching, "BankKey", lambda *directories: None)
-    monkeypatch.setattr(matching, "MatchingSession", lambda key: session)
-    config = SimpleNamespace(kit_directory=tmp_path, state_directory=tmp_path)
-    worker = matching.MatchingWorker(config, SimpleNamespace(run_step=run_step))
+    key = create_bank_key(Authority.create(), "a")
+    monkeypatch.setattr(counterparties, "BankKey", lambda *directories: key)
+    monkeypatch.setattr(counterparties, "PeerSession", lambda *_: session)
+    config = SimpleNamespace(kit_directory=tmp_path, state_directory=tmp_path, matching=True)
+    worker = counterparties.CounterpartyWorker(config, SimpleNamespace(run_step=run_step))
     participant = SimpleNamespace(client_id="a", post_to_mailbox=post_to_mailbox)
     async with asyncio.TaskGroup() as tasks:
         task = tasks.create_task(worker.run(participant))
         for version in ("graph-1", "graph-2", "graph-3"):
-            worker.start_round(SimpleNamespace(version=version), 0.0, None)
+            worker.start_round(Round(SimpleNamespace(version=version), None, 0.0, None))
             update = create_update(graph_version=version)
             update = await worker.add_evidence(update, None if error else 0.01)
             assert update.report.evidence == expected

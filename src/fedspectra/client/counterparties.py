@@ -1,0 +1,162 @@
+"""Runs a bank's `PeerSession` beside its rounds, and connects it to the mailbox."""
+
+import asyncio
+import logging
+from collections import deque
+from contextlib import suppress
+from dataclasses import replace
+from functools import cached_property, partial
+from pathlib import Path
+from typing import NoReturn
+
+import msgspec
+
+from fedspectra.client.config import ClientConfig
+from fedspectra.client.participant import Participant
+from fedspectra.client.steps import StepRunner
+from fedspectra.matching.keys import BankKey
+from fedspectra.matching.parameters import PARAMETERS
+from fedspectra.protocol.disagreement import Disagreement
+from fedspectra.protocol.errors import FedspectraError
+from fedspectra.protocol.mailbox import (
+    MAX_BATCH_BYTES,
+    Item,
+    MailboxCursor,
+    MailboxReply,
+    MailboxRequest,
+)
+from fedspectra.protocol.update import Update
+from fedspectra.reconciliation.daily_scorer import DailyMemory
+from fedspectra.reconciliation.reconciler import Findings
+from fedspectra.reconciliation.session import PeerSession, Round
+from fedspectra.system.files import write_atomically
+
+logger = logging.getLogger(__name__)
+
+_MEMORY_FILE = "reconciliation.json"
+
+
+class CounterpartyWorker:
+    """While a round trains, posts the bank's items. After that, compares those of the peers.
+
+    The bank's connection is idle then. The comparison is the step "reconciliation" of `steps`.
+    """
+
+    def __init__(self, config: ClientConfig, steps: StepRunner) -> None:
+        self._config, self._steps = config, steps
+        self._rounds: asyncio.Queue[tuple[Round, asyncio.Event]] = asyncio.Queue()
+        self._is_trained = asyncio.Event()
+        self._replies: list[MailboxReply] = []
+        self._cursor, self._has_failed = MailboxCursor(), False
+        self._findings: dict[str, Findings] = {}
+        """By graph version: the result of the latest round, until an update takes it."""
+        self.disagreements: tuple[Disagreement, ...] = ()
+        self._noted: tuple[str, tuple[Disagreement, ...]] | None = None
+        """The mailbox that has the bank's note, and the disagreements in it."""
+        self._saved_memory = DailyMemory()
+
+    @cached_property
+    def _key(self) -> BankKey:
+        return BankKey(self._config.kit_directory, self._config.state_directory / "peer-keys")
+
+    @cached_property
+    def _session(self) -> PeerSession:
+        self._saved_memory = _read_memory(self._config.state_directory / _MEMORY_FILE)
+        parameters = PARAMETERS if self._config.matching else None
+        return PeerSession(self._key, parameters, self._saved_memory)
+
+    def start_round(self, pinned: Round) -> None:
+        """Make `run` process `pinned` in place of any round that still waits, if it takes part."""
+        if not self._rounds.empty():
+            self._rounds.get_nowait()
+            self._rounds.task_done()
+        self._is_trained.set()  # An earlier round may have ended without an update.
+        self._is_trained = asyncio.Event()
+        if pinned.timeline or self._config.matching:
+            self._rounds.put_nowait((pinned, self._is_trained))
+
+    async def add_evidence(self, update: Update, timeout: float | None) -> Update:
+        """Return `update` with the findings about its graph, if they are ready in `timeout` s."""
+        self._is_trained.set()
+        with suppress(TimeoutError):
+            await asyncio.wait_for(self._rounds.join(), timeout)
+        if (findings := self._findings.pop(update.graph_version, None)) is None:
+            return update
+        report = msgspec.structs.replace(
+            update.report,
+            evidence=update.report.evidence | findings.evidence,
+            counterparty_counts=findings.counterparty_counts,
+        )
+        return replace(update, report=report)
+
+    async def run(self, participant: Participant) -> NoReturn:
+        """Run each started round, and reach the mailbox through `participant`."""
+        while True:
+            arguments = await self._rounds.get()
+            try:
+                await self._run_round(participant, *arguments)
+            finally:
+                del arguments  # An old graph keeps its deleted files on the disk.
+                self._rounds.task_done()
+
+    async def _run_round(
+        self, participant: Participant, pinned: Round, is_trained: asyncio.Event
+    ) -> None:
+        for is_final in (False, True):
+            await self._post_items(participant, [])
+            exchange_items = partial(self._exchange_items, pinned, is_final)
+            items = await self._steps.run_step("reconciliation", exchange_items)
+            if items or self._noted != (self._cursor.mailbox_id, self.disagreements):
+                await self._post_items(participant, items or [])
+            await is_trained.wait()
+
+    def _exchange_items(self, pinned: Round, is_final: bool) -> list[Item]:
+        replies, self._replies = self._replies, []
+        items, findings = self._session.exchange_items(pinned, replies, is_final)
+        if findings:
+            self._findings = {pinned.graph.version: findings}
+            self.disagreements = findings.disagreements
+        if (memory := self._session.reconciler.memory) != self._saved_memory:
+            try:
+                path = self._config.state_directory / _MEMORY_FILE
+                write_atomically(path, msgspec.json.encode(memory))
+            except (FedspectraError, OSError) as error:
+                logger.warning("%s: cannot write %s: %s", self._key.name, path, error)
+            self._saved_memory = memory
+        return items
+
+    async def _post_items(self, participant: Participant, items: list[Item]) -> None:
+        """Post `items`, and keep all that the mailbox has. After a failure the rest is lost."""
+        remaining, has_more = deque(items), True
+        while has_more or remaining:
+            batch, byte_count, note, disagreements = [], 0, None, self.disagreements
+            while remaining and byte_count < MAX_BATCH_BYTES:
+                batch.append(remaining.popleft())
+                byte_count += batch[-1].byte_count
+            if self._noted != (self._cursor.mailbox_id, disagreements):
+                note = self._key.derive_note_key().encrypt_envelope(
+                    msgspec.msgpack.encode(disagreements)
+                )
+            request = MailboxRequest(cursor=self._cursor, items=batch, note=note)
+            try:
+                reply = await participant.post_to_mailbox(request)
+            except (FedspectraError, msgspec.DecodeError) as error:
+                if not self._has_failed:
+                    logger.warning("%s: the mailbox failed: %s", participant.client_id, error)
+                self._has_failed = True
+                return
+            self._cursor, has_more, self._has_failed = reply.cursor, reply.has_more, False
+            if note:
+                self._noted = reply.cursor.mailbox_id, disagreements
+            self._replies.append(reply)
+
+
+def _read_memory(path: Path) -> DailyMemory:
+    """Return the memory in `path`, or an empty one if the file is missing or damaged."""
+    try:
+        return msgspec.json.decode(path.read_bytes(), type=DailyMemory)
+    except FileNotFoundError:
+        pass
+    except (OSError, ValueError) as error:
+        logger.warning("%s is unreadable (%s); it is learned again", path, error)
+    return DailyMemory()

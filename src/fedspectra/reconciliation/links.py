@@ -1,0 +1,223 @@
+"""Keeps one counterparty's copy of the bank's counts current, and the bank's copy of its counts.
+
+The mailbox loses and repeats envelopes. After a gap the recipient asks for the history again, and
+until then it has only the periods from before the gap.
+"""
+
+import secrets
+from dataclasses import dataclass
+
+import numpy as np
+
+from fedspectra.arrays import BoolArray
+from fedspectra.reconciliation.counting import Counts, PeriodCounts
+from fedspectra.reconciliation.envelopes import (
+    FLAGGED,
+    HEALTHY,
+    CountEnvelope,
+    CountUpdate,
+    DayChanges,
+    SlotChanges,
+)
+from fedspectra.reconciliation.series import (
+    COUNTS,
+    DAY_COLUMN_COUNT,
+    DAY_COUNT,
+    HOUR_SLOTS,
+    SLOT_COUNT,
+    UNKNOWN,
+    Int32Array,
+    Series,
+    apply_changes,
+    encode_changes,
+)
+
+_RETRY_EXCHANGES, _MAX_RETRY_EXCHANGES = 6, 192
+"""After so many exchanges per period without an update the request is repeated, and the number
+doubles up to the maximum."""
+_REPEAT_DISTANCE = 64
+"""An update that is at most this far behind is a repetition, and no sign of a gap."""
+_MAX_ROUTINE_CHANGES = 64 * 4
+_SEQUENCE_MASK = (1 << 32) - 1
+
+
+@dataclass(frozen=True, eq=False)
+class Publication:
+    """All that the bank tells its counterparties at one time."""
+
+    counts: Counts
+    indices: dict[str, int]
+    """The index of each of `counts.names`."""
+    state: int
+    slot_marks: Int32Array
+    is_known: BoolArray
+    """The slots that the bank itself compares, also during its incidents."""
+    day_columns: Int32Array
+    """[column, day], with zeros for `COUNTS`. The object is replaced only if it changes."""
+    size_level: int
+    day_serial: int
+    """Changes with the days."""
+
+    def create_slots(self, name: str) -> Series | None:
+        """Return the slots with the counterparty `name`."""
+        if (slots := self.counts.slots) is None:
+            return None
+        return Series(slots.end, np.concatenate([self.slot_marks, self._get_values(slots, name)]))
+
+    def create_days(self, name: str) -> Series:
+        """Return the days with the counterparty `name`."""
+        values = self.day_columns.copy()
+        values[COUNTS] = self._get_values(self.counts.days, name)
+        return Series(self.counts.days.end, values)
+
+    def _get_values(self, counts: PeriodCounts, name: str) -> Int32Array:
+        if (index := self.indices.get(name)) is None:
+            return np.zeros(counts.values.shape[1:], np.int32)
+        return np.asarray(counts.values[index])
+
+
+class Mirror:
+    """What a reference has reported, on its own clock."""
+
+    def __init__(self, days: Series) -> None:
+        self.days, self.size_level, self.state = days, 0, HEALTHY
+        self.slots: Series | None = None
+        self.late_share, self.elapsed_share = 0.0, 1.0
+        self.history_serial = self.day_serial = 0
+        """They change when many of the slots do, and with the days or the state."""
+        self.offset: int | None = None
+        """The slots by which its clock is ahead of the bank's, if that has been found."""
+        self.jump: tuple[int, int] | None = None
+        """The bank's slot in which `offset` last changed, and its former value."""
+
+    def select_slots(self, start: int, stop: int) -> Int32Array:
+        """Return the slots that the bank numbers `start:stop`. `offset` must be known."""
+        assert self.slots is not None and self.offset is not None
+        values = self.slots.select_periods(start + self.offset, stop + self.offset)
+        if self.jump and (length := min(self.jump[0], stop) - start) > 0:
+            first = start + self.jump[1]
+            values[:, :length] = self.slots.select_periods(first, first + length)
+            values[0, max(self.jump[0] - start - 2 * HOUR_SLOTS, 0) : length] = UNKNOWN
+        return values
+
+
+class Link:
+    """The exchange with the counterparty `name`, in both directions."""
+
+    def __init__(self, name: str) -> None:
+        self.name = name
+        self.mirror: Mirror | None = None
+        self.period = 0
+        """`CountEnvelope.period` of this bank. The counterparty is a reference unless it is 0."""
+        self._peer_period: int | None = None
+        self._received_sequence = self._sent_sequence = 0
+        self._crossed_sequence: int | None = None
+        self._must_request = False
+        self._idle_count, self._retry_count = 0, _RETRY_EXCHANGES
+        self._publication: Publication | None = None
+        self._sent_slots: Series | None = None
+        self._sent_days: Series | None = None
+        self._sent_marks: tuple[int, int, int] | None = None
+
+    def set_period(self, period: int) -> None:
+        """Ask for an update every `period` slots, or for none with 0."""
+        self._must_request |= period != self.period
+        self.period = period
+        if not period:
+            self.mirror, self._received_sequence = None, 0
+
+    def accept_envelope(self, envelope: CountEnvelope) -> None:
+        """Apply `envelope`. An invalid update raises ValueError, and counts as lost."""
+        self._peer_period = envelope.period
+        # A request can cross the latest update.
+        current = None, self._sent_sequence, self._crossed_sequence
+        if not envelope.period or envelope.last_sequence not in current:
+            self._publication = self._sent_marks = self._sent_slots = self._sent_days = None
+        if (update := envelope.update) is None:
+            return
+        distance = (self._received_sequence - update.sequence) & _SEQUENCE_MASK
+        if self.mirror and distance < _REPEAT_DISTANCE:
+            return
+        if not self.period or not (update.is_history or distance == _SEQUENCE_MASK):
+            self._must_request = True
+            return
+        self._apply_update(update)
+        self._received_sequence = update.sequence
+        self._idle_count, self._retry_count = 0, _RETRY_EXCHANGES
+
+    def create_envelope(self, publication: Publication, is_final: bool) -> CountEnvelope | None:
+        """Return this exchange's envelope, or None if the counterparty needs nothing.
+
+        An exchange that `is_final` in its round has no update but a history: the counterparty would
+        not use it before the next one.
+        """
+        self._idle_count += 1
+        if self.period and self._idle_count >= self._retry_count * self.period:
+            self._must_request, self._idle_count = True, 0
+            self._retry_count = min(2 * self._retry_count, _MAX_RETRY_EXCHANGES // self.period)
+        # A reference probably wants the bank's counts too, and gets them an exchange sooner.
+        period = self.period if self._peer_period is None else self._peer_period
+        previous_sequence = self._sent_sequence
+        is_due = period and not (is_final and self._sent_marks)
+        update = self._create_update(publication, period) if is_due else None
+        self._crossed_sequence = previous_sequence if update else None
+        if not (update or self._must_request):
+            return None
+        last_sequence = self._received_sequence if self._must_request else None
+        self._must_request = False
+        return CountEnvelope(self.period, update, last_sequence)
+
+    def _create_update(self, publication: Publication, period: int) -> CountUpdate | None:
+        counts, is_history = publication.counts, self._sent_marks is None
+        marks = publication.state, publication.day_serial, 0
+        if counts.slots:
+            marks = *marks[:2], counts.slots.end // period
+        if marks == self._sent_marks and (period > 1 or publication is self._publication):
+            return None
+        slot_changes = day_changes = None
+        if slots := publication.create_slots(self.name):
+            slot_changes = SlotChanges(
+                slots.end,
+                len(slots.values) > COUNTS.stop,
+                round(100 * (counts.late_share or 0)),
+                round(100 * counts.elapsed_share),
+                encode_changes(slots, self._sent_slots),
+            )
+        if self._sent_marks is None or self._sent_marks[1] != publication.day_serial:
+            days = publication.create_days(self.name)
+            changes = encode_changes(days, self._sent_days)
+            if changes or self._sent_days is None or self._sent_days.end != days.end:
+                day_changes = DayChanges(days.end, publication.size_level, changes)
+            self._sent_days = days
+        self._publication = publication if period == 1 else None
+        self._sent_marks, self._sent_slots = marks, slots
+        sequence = secrets.randbits(32) if is_history else self._sent_sequence + 1
+        self._sent_sequence = sequence & _SEQUENCE_MASK
+        return CountUpdate(
+            self._sent_sequence, is_history, publication.state, slot_changes, day_changes
+        )
+
+    def _apply_update(self, update: CountUpdate) -> None:
+        base = None if update.is_history else self.mirror
+        slots, days = None, base.days if base else None
+        if each := update.slots:
+            shape = COUNTS.stop + 2 * each.has_channel, SLOT_COUNT
+            slots = apply_changes(each.changes, base.slots if base else None, each.end, shape)
+        if update.days:
+            shape = DAY_COLUMN_COUNT, DAY_COUNT
+            days = apply_changes(update.days.changes, days, update.days.end, shape)
+        if days is None:
+            raise ValueError("a history must have days")
+        mirror = self.mirror = self.mirror or Mirror(days)
+        mirror.day_serial += bool(update.days) or (update.state == FLAGGED) != (
+            mirror.state == FLAGGED
+        )
+        mirror.history_serial += bool(
+            each and (not (base and base.slots) or len(each.changes) > _MAX_ROUTINE_CHANGES)
+        )
+        mirror.slots, mirror.days, mirror.state = slots, days, update.state
+        if update.days:
+            mirror.size_level = update.days.size_level
+        if each:
+            mirror.late_share = each.late_percent / 100
+            mirror.elapsed_share = each.elapsed_percent / 100

@@ -1,0 +1,110 @@
+"""Finds the bank's own slots that its counterparties must not compare with theirs."""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from fedspectra.arrays import BoolArray, FloatArray
+from fedspectra.kernels.compilation import compile_kernel
+from fedspectra.reconciliation.counting import Counts
+from fedspectra.reconciliation.series import (
+    DEVIANT,
+    HOUR_SLOTS,
+    IRREGULAR,
+    SLOT_COUNT,
+    UNKNOWN,
+    Int32Array,
+)
+
+BURST_FACTOR = 1.5
+BURST_DEVIATION = 2.5
+"""A slot has a batch posting if its rows exceed `BURST_FACTOR` times the median of the hour before
+by this many standard deviations."""
+REPEAT_FACTOR = 1.25
+POSTING_EFFECT = 0.3
+"""A bank with a larger, significant excess counts as posting a batch too."""
+MIN_MARKED_ERROR = 0.015
+
+
+class SlotMarker:
+    """Follows the bank's successive counts."""
+
+    def __init__(self) -> None:
+        self._end, self._recount_serial, self._is_known = 0, -1, np.zeros(SLOT_COUNT, np.bool_)
+        self._totals: FloatArray = np.zeros(SLOT_COUNT)
+        self._repeated_slots: set[int] = set()
+
+    def mark_slots(
+        self, counts: Counts, faulty_slots: Sequence[range]
+    ) -> tuple[Int32Array, BoolArray]:
+        """Return the `MARKS` of the slots of `counts`, of which `faulty_slots` had an incident.
+
+        Also return the slots that the bank itself can compare.
+        """
+        assert counts.slots is not None
+        slots = np.arange(counts.slots.end - SLOT_COUNT, counts.slots.end)
+        volumes = counts.slots.values[:, :2].sum(axis=0, dtype=np.float32)
+        self._record_repeated_slots(counts, volumes.sum(axis=0))
+        volumes[:, -1] /= counts.elapsed_share
+        is_known = counts.slots.is_known
+        if self._repeated_slots:
+            is_known = is_known & ~np.isin(slots, [*self._repeated_slots])
+        is_unknown = ~is_known | select_slots(slots, faulty_slots)
+        marks = IRREGULAR @ find_bursts(volumes) + UNKNOWN * is_unknown
+        return np.asarray(marks[None], np.int32), is_known
+
+    def _record_repeated_slots(self, counts: Counts, totals: FloatArray) -> None:
+        """Record the complete slots that a delivery without a new slot has filled again.
+
+        That happens in the hour after a clock has gone back.
+        """
+        assert counts.slots is not None
+        end, lag = counts.slots.end, self._end - counts.slots.end
+        if 0 <= lag < SLOT_COUNT and counts.recount_serial == self._recount_serial:
+            earlier = self._totals[: SLOT_COUNT - lag]
+            is_repeated = (totals[lag:] > REPEAT_FACTOR * earlier) & counts.slots.is_known[lag:]
+            is_repeated &= self._is_known[: len(earlier)]
+            self._repeated_slots.update((end - len(earlier) + np.flatnonzero(is_repeated)).tolist())
+        self._repeated_slots = {each for each in self._repeated_slots if each >= end - SLOT_COUNT}
+        self._end, self._totals, self._recount_serial = end, totals, counts.recount_serial
+        self._is_known = counts.slots.is_known.copy()
+        self._is_known[-1] &= counts.elapsed_share == 1
+
+
+def mark_effects(effects: FloatArray, variances: FloatArray) -> Int32Array:
+    """Return the `MARKS` of the slots with the bank's `effects` [direction, slot]."""
+    errors = np.sqrt(variances + MIN_MARKED_ERROR**2)
+    is_posting = effects > np.maximum(POSTING_EFFECT, BURST_DEVIATION * errors)
+    is_deviant = np.abs(effects) > BURST_DEVIATION * errors
+    return np.asarray(IRREGULAR @ is_posting + DEVIANT @ is_deviant, np.int32)[None]
+
+
+def find_bursts(volumes: FloatArray) -> BoolArray:
+    """Return where `volumes` [direction, slot] are far above those of the hour before."""
+    levels = _compute_hourly_medians(volumes)
+    return np.asarray(volumes > BURST_FACTOR * levels + BURST_DEVIATION * np.sqrt(levels + 1))
+
+
+def select_slots(slots: np.ndarray, ranges: Sequence[range]) -> BoolArray:
+    """Return which of `slots` lie in one of `ranges`."""
+    is_selected = np.zeros(len(slots), np.bool_)
+    for each in ranges:
+        is_selected |= (slots >= each.start) & (slots < each.stop)
+    return is_selected
+
+
+@compile_kernel
+def _compute_hourly_medians(volumes: FloatArray) -> FloatArray:
+    """Return the median of the `HOUR_SLOTS` before each slot. Earlier slots equal the first."""
+    medians = np.empty_like(volumes)
+    for direction, values in enumerate(volumes):
+        window = np.full(HOUR_SLOTS, values[0])
+        for slot, value in enumerate(values):
+            medians[direction, slot] = window[HOUR_SLOTS // 2]
+            index = np.searchsorted(window, values[max(slot - HOUR_SLOTS, 0)])
+            while index and window[index - 1] > value:
+                window[index], index = window[index - 1], index - 1
+            while index < HOUR_SLOTS - 1 and window[index + 1] < value:
+                window[index], index = window[index + 1], index + 1
+            window[index] = value
+    return medians

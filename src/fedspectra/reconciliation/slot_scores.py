@@ -1,0 +1,119 @@
+"""The statistics of the bank's latest slots, and what each tolerates."""
+
+import numpy as np
+
+from fedspectra.arrays import BoolArray, FloatArray
+from fedspectra.reconciliation.baseline import Baseline
+from fedspectra.reconciliation.recent_slots import RecentSlots
+from fedspectra.reconciliation.series import CREDIT, DEBIT
+from fedspectra.reconciliation.windows import SlotScore, measure_volume_changes, score_windows
+
+MIN_ERROR = 0.0015
+"""This and the next four give the part of a standard error that all slots have in common."""
+ERROR_PER_DISPERSION = 0.024
+SCATTER_ERROR_PER_DISPERSION = 0.1
+ERROR_PER_INHERITED_DEFICIT = 0.2
+"""The share of an unexported product changes during the day."""
+POSTING_TOLERANCE = 0.3
+"""Per share of the banks that post a batch. Others do too, with batches too small to be found."""
+EXTRA_POSTING_TOLERANCE = 0.8
+DIRECT_DEBIT_TOLERANCE = 0.3
+"""Per share of the banks that post debits, which can come with credits."""
+ONE_SIDED_TOLERANCE = 0.6
+"""Per unit of mismatch. A change in a bank's mix of rails moves one direction this much."""
+ONE_SIDED_POSTING_TOLERANCE = 1.0
+HOLIDAY_FACTOR = 4.0
+"""A sponsored institution's transfers carry the bank's code, but do not fall with its volume."""
+FILE_EFFECT = 0.65
+ROUTINE_FALL = 1.5
+USUAL_AGES = slice(6, 24)
+CHANCE_SILENT_ROWS = 6.0
+"""A pair's silence is evidence beyond this many expected rows."""
+
+
+def score_counts(
+    slots: RecentSlots,
+    baseline: Baseline,
+    inherited_effect: float,
+    daily_dispersion: float,
+    is_flagged: bool,
+) -> dict[str, SlotScore]:
+    """Return the statistics of missing, extra and misrouted rows.
+
+    `inherited_effect` is the effect over whole days that `baseline` treats as normal.
+    """
+    postings, deficit, dispersions = (
+        slots.posting_shares,
+        -min(inherited_effect, 0),
+        baseline.dispersions,
+    )
+    errors = np.sqrt(
+        (MIN_ERROR + ERROR_PER_DISPERSION * dispersions) ** 2
+        + (ERROR_PER_INHERITED_DEFICIT * deficit) ** 2
+        + dispersions / (baseline.learned_sizes + 1)
+    )
+    # If the baseline has a fault in it, the fix must not look like the opposite fault.
+    missing = -slots.effects - max(inherited_effect, 0) - POSTING_TOLERANCE * postings[:, ::-1]
+    # When a bank stops sending, its counterparties still book its earlier transfers.
+    falls = _compute_usual_values(slots.activities) / (slots.activities + 1e-9)
+    trailing = np.minimum(dispersions, 0.5) * np.maximum(falls - ROUTINE_FALL, 0)
+    missing[:, DEBIT] -= np.minimum(trailing, np.maximum(missing, 0))[:, DEBIT]
+    missing[_find_files(slots, 1.5 * FILE_EFFECT) & (not is_flagged)] = 0
+    extra = slots.effects - deficit
+    extra -= EXTRA_POSTING_TOLERANCE * postings + DIRECT_DEBIT_TOLERANCE * postings[:, [DEBIT]]
+    one_sided = missing - ONE_SIDED_POSTING_TOLERANCE * postings[:, ::-1]
+    one_sided -= ONE_SIDED_TOLERANCE * min(
+        np.maximum(baseline.mismatches, dispersions / 2).max(), 1
+    )
+    one_sided -= baseline.routine_deficits + 2 * errors + HOLIDAY_FACTOR * deficit
+    one_sided[_find_files(slots, FILE_EFFECT) & (not is_flagged)] = 0
+    scatter_errors = np.sqrt(
+        (
+            MIN_ERROR
+            + SCATTER_ERROR_PER_DISPERSION * dispersions.clip(min(daily_dispersion, 0.7) / 2)
+        )
+        ** 2
+        + 4 * dispersions / (baseline.learned_sizes + 1)
+    )
+
+    counts = slots.variances, errors, measure_volume_changes(slots.volumes)
+    scores = {
+        "missing_rows": score_windows(-1, missing, *counts),
+        "extra_rows": score_windows(1, extra, *counts),
+        # A row that moves between two pairs adds to the variance of both.
+        "misrouted_rows": score_windows(
+            0.5, slots.scatters, slots.scatter_variances, scatter_errors
+        ),
+    }
+    for name, index in (("missing_debits", [DEBIT]), ("missing_credits", [CREDIT])):
+        scores[name] = score_windows(-1, *(each[..., index] for each in (one_sided, *counts)))
+    return scores
+
+
+def score_silences(silent_rows: FloatArray, baseline: Baseline) -> SlotScore:
+    """Score the references with which the bank has no rows any more, although they have.
+
+    `silent_rows` is from `count_silent_rows`.
+    """
+    # The expected rows are minus the logarithm of the chance that there are none.
+    rows = np.minimum(silent_rows.sum(axis=1), 4 * silent_rows.min(axis=1))
+    evidence = np.maximum(rows - CHANCE_SILENT_ROWS, 0)
+    deviation, sizes = float(np.sqrt(1.5 * evidence.sum())), baseline.model.mean_sizes
+    effect = -sizes[evidence > 0].sum() / (sizes.sum() + 1e-6)
+    return SlotScore(deviation, 3, float(effect), deviation, 1e-3)
+
+
+def _find_files(slots: RecentSlots, min_deficit: float) -> BoolArray:
+    """Return where a deficit above `min_deficit` is a file that counterparties have booked.
+
+    A large loss would lower the bank's own count below that of its earlier slots.
+    """
+    usual = _compute_usual_values(slots.volumes)
+    has_fallen = slots.volumes + 1 < (1 + slots.effects / 3) * usual
+    return np.asarray(~has_fallen & (slots.effects < -min_deficit))
+
+
+def _compute_usual_values(values: FloatArray) -> FloatArray:
+    """Return the lower tercile of the earlier slots' `values` [age, direction], or NaN."""
+    ordered = np.sort(values[USUAL_AGES], axis=0)
+    return np.asarray(ordered[(ordered >= 0).sum(axis=0) // 3, (DEBIT, CREDIT)])
