@@ -74,7 +74,13 @@ def inspect_files(
         print(format_inspection(inspection, statistics))
 
 
-def start_client(config: ConfigArgument, log_format: LogFormatOption = LogFormat.TEXT) -> None:
+def start_client(
+    config: ConfigArgument,
+    log_format: LogFormatOption = LogFormat.TEXT,
+    standby: Annotated[
+        bool, typer.Option("--standby", help="Send updates only while the other client does not.")
+    ] = False,
+) -> None:
     """Take part in every round as one bank, until stopped."""
     # The client's state is safe at every instant, so a signal need not wait for a long ingest.
     exit_immediately_on_signal()
@@ -85,7 +91,7 @@ def start_client(config: ConfigArgument, log_format: LogFormatOption = LogFormat
         from fedspectra.client.config import load_client_config
 
     configure_logging(log_format)
-    run_client(load_client_config(config))
+    run_client(load_client_config(config), is_standby=standby)
 
 
 def confirm_input(config: ConfigArgument) -> None:

@@ -21,10 +21,9 @@ def erase_accounts(
     from fedspectra.client.examples import open_example_store
     from fedspectra.client.loose_keys import LooseKeyResolver
     from fedspectra.client.scored_graphs import open_latest_snapshot
-    from fedspectra.client.scoring.epochs import EpochStore
+    from fedspectra.client.standby.directives import apply_erasures, create_erasure
     from fedspectra.learning.examples import Examples
     from fedspectra.system.locks import keep_state_owner
-    from fedspectra.tables.listing import erase_spooled_rows
 
     configure_logging(LogFormat.TEXT)
     client_config = load_client_config(config)
@@ -38,10 +37,8 @@ def erase_accounts(
             snapshot = open_latest_snapshot(client_config.state_directory)
             LooseKeyResolver(store).mark_keys_as_loose(snapshot)
             stored = store.load_examples() or Examples()
-        count = store.erase_accounts(keys, loose_keys)
-        if client_config.state_directory.is_dir():
-            EpochStore(client_config.state_directory).erase_epochs()
-        for url, row_count in erase_spooled_rows(client_config.source, keys).items():
+        count, row_counts = apply_erasures(client_config, [create_erasure(keys, loose_keys)])
+        for url, row_count in row_counts.items():
             print(f"Erased {row_count:,} spooled rows of {url}.")
     is_found = ids.is_in(requested["account_id"].filter(stored.find_stored_keys(keys)).implode())
     if stored.origin and stored.origin.loose_at:

@@ -14,6 +14,7 @@ import typer
 from fedspectra.cli import (
     backtest,
     bank,
+    bank_backup,
     consortium,
     coordinator,
     dashboard,
@@ -52,6 +53,8 @@ app.command("pin-version")(scores.pin_version)
 app.command("unpin-version")(scores.unpin_version)
 app.command("confirm-input")(bank.confirm_input)
 app.command("erase")(erasure.erase_accounts)
+app.command("backup-bank")(bank_backup.back_up_bank)
+app.command("restore-bank")(bank_backup.restore_bank)
 app.command("disagreements")(reconciliation.print_disagreements)
 app.command("show-upload")(upload.show_upload)
 app.command("generate")(datasets.generate_dataset)

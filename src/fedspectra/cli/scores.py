@@ -162,11 +162,13 @@ def pin_version(
     from fedspectra.client.config import load_client_config
     from fedspectra.client.current_state import select_model
     from fedspectra.client.scoring.gate import VersionGate
+    from fedspectra.client.standby.directives import record_pin
 
     configure_logging(LogFormat.TEXT)
     client_config = load_client_config(config)
     with keep_state_owner(client_config.state_directory, client_config.kit_directory):
         VersionGate(client_config.state_directory).pin_version(select_model(client_config, version))
+        record_pin(client_config.state_directory, version)
     print(f"Pinned model version {version}. Training continues with the latest.")
 
 
@@ -174,9 +176,13 @@ def unpin_version(config: ConfigArgument) -> None:
     """Score the bank's accounts with the latest model version that passes the gate."""
     from fedspectra.client.config import load_client_config
     from fedspectra.client.scoring.gate import VersionGate
+    from fedspectra.client.standby.directives import record_pin
 
     configure_logging(LogFormat.TEXT)
-    pinned = VersionGate(load_client_config(config).state_directory).unpin_version()
+    client_config = load_client_config(config)
+    with keep_state_owner(client_config.state_directory, client_config.kit_directory):
+        pinned = VersionGate(client_config.state_directory).unpin_version()
+        record_pin(client_config.state_directory, None)
     print(f"Unpinned model version {pinned.version}." if pinned else "No version is pinned.")
 
 

@@ -21,11 +21,14 @@ from fedspectra.client.model_cache import load_model_version, save_model_version
 from fedspectra.client.notifier import Notifier
 from fedspectra.client.participant import Participant
 from fedspectra.client.readiness import ModelReadiness
+from fedspectra.client.renewal import follow_renewals
 from fedspectra.client.repairs import Repairer
 from fedspectra.client.scored_graphs import ScoredGraphs
 from fedspectra.client.scoring.loops import ScoringLoops
 from fedspectra.client.scoring.publisher import ScorePublisher
 from fedspectra.client.source_totals import SourceTotalsWorker
+from fedspectra.client.standby.exchange import DirectiveExchange
+from fedspectra.client.standby.snapshots import SnapshotNames
 from fedspectra.client.steps import StepRunner
 from fedspectra.client.updates import create_update
 from fedspectra.client.watcher import PartWatcher
@@ -72,9 +75,11 @@ class Client:
     matching_timeout: float | None = 1.0
     """Seconds that a trained update waits for matching and control totals. None is no limit."""
 
-    def __init__(self, config: ClientConfig) -> None:
-        self.config = config
+    def __init__(self, config: ClientConfig, *, is_standby: bool = False) -> None:
+        """A standby sends updates only while the bank's other client sends none."""
+        self.config, self._is_standby = config, is_standby
         self.client_id = read_kit(config.kit_directory, "bank").name
+        self._snapshot_names = SnapshotNames(config.kit_directory, is_standby=is_standby)
         self.health = Health.load(config.state_directory).without_steps()
         self.metrics = ClientMetrics(config.kit_directory, self.health)
         self._steps = StepRunner(self.health, self.metrics, self.handle_failure)
@@ -132,7 +137,10 @@ class Client:
                     self.metrics.serve_metrics(self.config.metrics_host, self.config.metrics_port)
                 )
             participant = Participant(
-                self.config.kit_directory, self.config.state_directory, averages_versions=True
+                self.config.kit_directory,
+                self.config.state_directory,
+                averages_versions=True,
+                is_standby=self._is_standby,
             )
             self.metrics.last_contact.set_function(lambda: participant.last_contact_at or 0)
             if saved := load_model_version(self.config.state_directory):
@@ -144,6 +152,11 @@ class Client:
                     if self.poll_interval:
                         tasks.create_task(self._poll_files(self.poll_interval))
                         tasks.create_task(self._report_health(self.poll_interval))
+                        exchange = DirectiveExchange(self.config, participant, self._snapshot_names)
+                        run_exchange = partial(exchange.run, self.health)
+                        tasks.create_task(self._steps.run_loop("directives", run_exchange))
+                        renew = partial(follow_renewals, self.config, participant, self.health)
+                        tasks.create_task(self._steps.run_loop("renewal", renew))
                     scoring = ScoringLoops(self.config.state_directory, self._steps, self.health)
                     if self.poll_interval or self._publisher:
                         select_versions = partial(
@@ -174,6 +187,7 @@ class Client:
 
     def observe_version(self, model_version: ModelVersion) -> None:
         """Record the decision about the bank, and use the time until the round starts."""
+        model_version = self._import_version(model_version)
         self.metrics.record_version(model_version)
         self._notifier.observe_version(model_version)
         self._model_version = model_version
@@ -194,6 +208,7 @@ class Client:
 
     async def produce_update(self, model_version: ModelVersion) -> Update:
         """Bring the graph up to date, pin one version of it, and train on that version."""
+        model_version = self._import_version(model_version)
         self._start_ingest(model_version)
         timeout = INGEST_SHARE_OF_DEADLINE * model_version.policy.rounds.round_deadline
         if not await self._steps.wait_for_step("ingest", timeout if self.graphs.current else None):
@@ -227,7 +242,19 @@ class Client:
             update = await self._matching.add_evidence(update, self.matching_timeout)
         update = await self._source_totals.add_evidence(update, self.matching_timeout)
         self._steps.start_step("compaction", self.graphs.compact_store)
-        return update
+        report = self._snapshot_names.export_report(update.report, pinned.graph)
+        return replace(update, report=report)
+
+    def _import_version(self, model_version: ModelVersion) -> ModelVersion:
+        """Return `model_version` with this client's names for the snapshots in its entry."""
+        names, entry = self._snapshot_names, model_version.entry
+        if entry is None or names.has_own_names(entry):
+            return model_version
+        current = self.graphs.current
+        if current and not names.is_own_number(entry.snapshot):
+            current = self.graphs.pin_current()  # The decision may make it the trusted snapshot.
+        graph = current.graph if current else None
+        return replace(model_version, entry=names.import_entry(entry, graph))
 
     def read_clock(self) -> float:
         """Return the Unix time by which the arrivals of deliveries are measured."""
@@ -347,7 +374,7 @@ class Client:
             logger.warning("%s %s.", self.client_id, text)
 
 
-def run_client(config: ClientConfig) -> NoReturn:
+def run_client(config: ClientConfig, *, is_standby: bool = False) -> NoReturn:
     """Take part in every round as the bank that `config` describes, until interrupted."""
     with suppress(RuntimeError):
         asyncio.get_running_loop()
@@ -355,4 +382,4 @@ def run_client(config: ClientConfig) -> NoReturn:
             "run_client cannot start in a running event loop. Use `await Client(config).run()`."
         )
     with translate_os_errors():
-        run_event_loop(Client(config).run())
+        run_event_loop(Client(config, is_standby=is_standby).run())

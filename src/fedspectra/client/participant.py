@@ -49,9 +49,20 @@ class Participant:
     """
 
     def __init__(
-        self, kit_directory: Path, state_directory: Path, *, averages_versions: bool = False
+        self,
+        kit_directory: Path,
+        state_directory: Path,
+        *,
+        averages_versions: bool = False,
+        is_standby: bool = False,
     ) -> None:
-        """With `averages_versions`, each version that it returns has `averaged_parameters`."""
+        """With `averages_versions`, each version that it returns has `averaged_parameters`.
+
+        A standby only follows the versions, until a round lacks the bank's update.
+        """
+        self.is_standby = self._is_yielding = is_standby
+        self.conflict_count = 0
+        """The updates that were refused because another one of the bank had been accepted."""
         self._transport = Transport(kit_directory, state_directory=state_directory)
         self._versions = VersionClient(self._transport)
         self._averager = VersionAverager(self._versions) if averages_versions else None
@@ -87,6 +98,21 @@ class Participant:
         response = await self._transport.request("POST", MAILBOX_PATH, body, _FETCH_TIMEOUT)
         return msgspec.msgpack.decode(response.body, type=MailboxReply)
 
+    async def request_record(self, method: str, path: str, body: bytes = b"") -> bytes | None:
+        """Wait for any replica's reply. None means that its release does not have `path`."""
+        try:
+            return (await self._transport.request(method, path, body)).body
+        except RejectedError as error:
+            if error.code != "not_found":
+                raise
+            return None
+
+    def yield_rounds(self) -> None:
+        """Make a standby leave the following rounds to the bank's primary client."""
+        if self.is_standby and not self._is_yielding:
+            logger.warning("%s: the primary client is active, so this one waits", self.client_id)
+            self._is_yielding = True
+
     async def run(
         self,
         produce_update: Callable[[ModelVersion], Awaitable[Update]],
@@ -99,7 +125,8 @@ class Participant:
         certificate, raises `RejectedError`.
         """
         async with self:
-            self._versions.headers[INSTANCE_HEADER] = secrets.token_hex(8)
+            if not self.is_standby:
+                self._versions.headers[INSTANCE_HEADER] = secrets.token_hex(8)
             download = await self._resume(observe_version)
             while True:
                 if download.has_duplicate_client:
@@ -111,7 +138,10 @@ class Participant:
                 model_version = await self._add_average(download)
                 if observe_version:
                     observe_version(model_version)
-                if later_download := await self._wait_for_round_start(download):
+                later_download = await self._wait_for_round_start(download)
+                if later_download is None and self._is_yielding:
+                    later_download = await self._wait_for_primary(download)
+                if later_download:
                     download = later_download
                     continue
                 update = await produce_update(model_version)
@@ -160,6 +190,21 @@ class Participant:
         if (start_delay := download.round_starts_at - time.monotonic()) > 0:
             await asyncio.sleep(start_delay)
         return None
+
+    async def _wait_for_primary(self, download: Download) -> Download | None:
+        """Return the next version, or None at the deadline of the round that follows `download`.
+
+        Stop yielding unless the bank has contributed to that round.
+        """
+        base = download.model_version
+        deadline = download.round_starts_at + base.policy.rounds.round_deadline + _POLL_GRACE_PERIOD
+        later = await self._versions.download_before_deadline(base.version, deadline)
+        if later is None or (
+            later.known.header.origin == "training" and later.model_version.entry is None
+        ):
+            logger.warning("%s: a round lacks the bank's update; taking over", self.client_id)
+            self._is_yielding = False
+        return later
 
     async def _add_average(self, download: Download) -> ModelVersion:
         if self._averager is None:
@@ -215,10 +260,13 @@ class Participant:
                 if error.code not in ("stale", "conflict", "pending"):
                     raise
                 logger.warning("%s: %s", self.client_id, error)
+                if error.code != "stale":
+                    self.conflict_count += 1
+                    self.yield_rounds()
                 if error.round is None:
                     return await self._versions.download_version(None, timeout=None)
                 download = await self._wait_for_commit(error.round, observe_version)
-                if error.code == "conflict":
+                if error.code == "conflict" or self.is_standby:
                     return download
             else:
                 return await self._wait_for_commit(receipt.round, observe_version)

@@ -11,6 +11,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
+from cryptography.x509 import load_pem_x509_certificate
 
 from fedspectra.coordinator.audit import read_audit_log
 from fedspectra.coordinator.etcd.gateway import EtcdError, EtcdGateway
@@ -26,6 +27,7 @@ logger = logging.getLogger(__name__)
 
 _BANK_PREFIX = "/fedspectra/bank-certificates-v1/"
 _REPLICA_PREFIX = "/fedspectra/replica-certificates-v1/"
+_LATEST_PREFIX = "/fedspectra/latest-bank-certificates/"
 _EXCHANGE_INTERVAL = 5.0
 
 
@@ -96,6 +98,29 @@ class CertificateRegistry:
                 self._stored[item.key.removeprefix(_BANK_PREFIX)] = certificate
             self._pending = dict(self._pending.items() - written.items())
             self._revision = result.revision
+
+
+async def read_bank_certificates(
+    gateway: EtcdGateway, key_digest: Digest = ""
+) -> dict[Digest, bytes]:
+    """Return the stored PEM certificate of the bank key `key_digest`, by default of every key."""
+    items = (await gateway.read_range(_LATEST_PREFIX + key_digest, prefix=not key_digest)).items
+    return {item.key.removeprefix(_LATEST_PREFIX): item.value for item in items}
+
+
+async def store_bank_certificates(gateway: EtcdGateway, identities: Iterable[Identity]) -> None:
+    """Store the certificates of `identities`, for `read_bank_certificates`."""
+    contents = {each.key_digest: encode_certificate(each.certificate) for each in identities}
+    await gateway.transact(success=[Put(_LATEST_PREFIX + k, v) for k, v in contents.items()])
+
+
+async def find_latest_certificate(gateway: EtcdGateway, bank: Identity) -> bytes:
+    """Return the PEM certificate of the key of `bank` that expires last, and keep that stored."""
+    stored = (await read_bank_certificates(gateway, bank.key_digest)).get(bank.key_digest)
+    if stored and get_identity(load_pem_x509_certificate(stored)).expires_at >= bank.expires_at:
+        return stored
+    await store_bank_certificates(gateway, [bank])
+    return encode_certificate(bank.certificate)
 
 
 def _find_issued_expiries(records: Iterable[AuditRecord]) -> dict[ClientId, float]:

@@ -84,7 +84,7 @@ class Authority:
 
     def renew_certificate(self, certificate: x509.Certificate) -> x509.Certificate:
         """Return `certificate` with a new lifetime; raise ValueError if it has another issuer."""
-        _check_issuer(certificate, self.certificate)
+        check_issuer(certificate, self.certificate)
         identity = get_identity(certificate)
         hosts = []
         if identity.role == "replica":
@@ -146,7 +146,7 @@ def verify_replica_certificate(kit_directory: Path, certificate: x509.Certificat
 
     Raise ValueError unless the kit's authority issued it to a replica.
     """
-    _check_issuer(certificate, read_certificate(kit_directory / layout.AUTHORITY_CERTIFICATE))
+    check_issuer(certificate, read_certificate(kit_directory / layout.AUTHORITY_CERTIFICATE))
     if (identity := get_identity(certificate)).role != "replica":
         raise ValueError(f"the certificate has the role {identity.role}")
     return identity
@@ -194,7 +194,8 @@ def read_requested_key(path: Path) -> CertificatePublicKeyTypes:
     return key
 
 
-def _check_issuer(certificate: x509.Certificate, issuer: x509.Certificate) -> None:
+def check_issuer(certificate: x509.Certificate, issuer: x509.Certificate) -> None:
+    """Raise ValueError unless `issuer` has signed `certificate`."""
     try:
         certificate.verify_directly_issued_by(issuer)
     except (ValueError, InvalidSignature):

@@ -7,7 +7,7 @@ so that neither port accepts it before the configuration lists its key.
 
 import asyncio
 import functools
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import cast
 
 from cryptography import x509
@@ -31,6 +31,7 @@ class Identity:
     """Unix time."""
     needs_pinned_key: bool = False
     """Whether this replica certificate is valid only while `KeySet.replica_keys` has its key."""
+    certificate: x509.Certificate = field(kw_only=True, repr=False, compare=False)
 
 
 def create_subject(role: Role, name: str, needs_pinned_key: bool = False) -> x509.Name:
@@ -52,6 +53,7 @@ def get_identity(certificate: x509.Certificate) -> Identity:
         key_digest=compute_key_digest(certificate.public_key()),
         expires_at=certificate.not_valid_after_utc.timestamp(),
         needs_pinned_key=needs_pinned_key,
+        certificate=certificate,
     )
 
 

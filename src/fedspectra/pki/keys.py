@@ -1,6 +1,7 @@
 """Private keys and their PEM encoding."""
 
 import hashlib
+import hmac
 from pathlib import Path
 from typing import cast
 
@@ -11,6 +12,8 @@ from cryptography.hazmat.primitives.asymmetric.types import (
     PrivateKeyTypes,
     PublicKeyTypes,
 )
+
+from fedspectra.pki import layout
 
 
 class CertificateError(OSError):
@@ -43,6 +46,12 @@ def read_private_key(path: Path) -> CertificateIssuerPrivateKeyTypes:
     except (ValueError, TypeError):
         raise CertificateError(f"{path} is not an unencrypted PEM private key.") from None
     return cast(CertificateIssuerPrivateKeyTypes, key)
+
+
+def derive_secret(kit_directory: Path, purpose: str) -> bytes:
+    """Return 32 bytes for `purpose` that only the holders of the kit's private key can compute."""
+    key = encode_private_key(read_private_key(kit_directory / layout.PRIVATE_KEY))
+    return hmac.digest(key, f"fedspectra {purpose}".encode(), "sha256")
 
 
 def compute_key_digest(key: PublicKeyTypes) -> str:

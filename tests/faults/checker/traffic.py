@@ -14,7 +14,7 @@ MAX_INTERVAL_COUNT = 24
 MAX_SCORE_COUNT = 128
 PERIOD_COUNTS = {"slots": 7, "half_hours": 48, "days": 14}
 REQUEST_WITHOUT_DATA = re.compile(
-    r"/(readyz|healthz|v1/(status|members|disagreements|download-confirmation|configuration)"
+    r"/(readyz|healthz|v1/(status|members|disagreements|download-confirmation|configuration)|v1/(directives|certificate)"
     r"|v1/versions/(\d+|latest|next)/[a-z]+(\?(round|after)=\d+)?"
     r"|v1/updates/\d+/[0-9a-f]{64}\?bytes=\d+)"
 )

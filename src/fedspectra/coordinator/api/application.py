@@ -4,6 +4,7 @@ import asyncio
 from collections import defaultdict
 
 from fedspectra.coordinator.api import (
+    bank_records,
     configuration,
     incidents,
     keys,
@@ -46,6 +47,7 @@ _ROUTES: list[Route] = [
         incidents,
         reconciliation,
         mailbox,
+        bank_records,
         monitoring,
         metrics,
         operator,

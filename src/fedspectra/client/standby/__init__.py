@@ -1,0 +1,1 @@
+"""A bank's second client, and the backup of a bank's state."""
