@@ -21,6 +21,9 @@ def main() -> None:
         "--memory-gib", type=float, help="occupy all other memory; only for an idle machine"
     )
     parser.add_argument("--round-interval", type=float, default=10.0, help="day: seconds")
+    parser.add_argument(
+        "--parts-only", action="store_true", help="day: stop after the pass and the ordinary parts"
+    )
     arguments = parser.parse_args()
     if arguments.quick:
         arguments.accounts, arguments.parts = 400_000, 8
@@ -37,7 +40,11 @@ def main() -> None:
             run_measured("-m", "fedspectra.simulation.prepare")
             feed.dataset.write_window(thread_count=16)
         suites = {
-            "day": partial(measure_day, round_interval=arguments.round_interval),
+            "day": partial(
+                measure_day,
+                round_interval=arguments.round_interval,
+                is_last=not arguments.parts_only,
+            ),
             "peer": compare_with_peer,
             "serving": measure_serving,
         }

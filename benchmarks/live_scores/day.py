@@ -22,8 +22,13 @@ _HEALTHY_PART_COUNT = 2
 _PREDICT_PART_INDEX = 30
 
 
-def measure_day(feed: PartFeed, part_count: int, round_interval: float = 10.0) -> dict:
-    """Deliver `part_count` more parts, and return the figures of all parts so far."""
+def measure_day(
+    feed: PartFeed, part_count: int, round_interval: float = 10.0, *, is_last: bool = True
+) -> dict:
+    """Deliver `part_count` more parts, and return the figures of all parts so far.
+
+    If `is_last`, a `predict`, an `explain`, a corrected part and a peak part follow.
+    """
     first_index, launched_at = feed.count_delivered_parts(), time.monotonic()
     with (
         run_cluster(feed.dataset, CLIENT_SETTINGS, round_interval) as config_path,
@@ -46,19 +51,37 @@ def measure_day(feed: PartFeed, part_count: int, round_interval: float = 10.0) -
         shard_rate = (bank.read_position() - start_position) / (time.monotonic() - started_at)
         if prediction:
             prediction.result()
-        difference = bank.compare_with_predict(scores)
-        bank.time_command("explain", "explain", "--", scores.top_k(1, by="score")["account_id"][0])
-        bank.time_correction()
-        time.sleep(round_interval)
-        bank.time_part("peak_part", row_count=_PEAK_ROW_COUNT)
-    return {
-        "pass_seconds": bank.read_durations().filter(stage="pass")["seconds"].to_list(),
-        "count_median_p99_max_s": _summarize_durations(bank.read_durations()),
-        "pass_minutes": SHARD_COUNT / shard_rate / 60 if shard_rate else None,
-        "difference_from_predict": difference,
+        result = {"pass_minutes": SHARD_COUNT / shard_rate / 60 if shard_rate else None}
+        if is_last:
+            result["difference_from_predict"] = bank.compare_with_predict(scores)
+            account_id = scores.top_k(1, by="score")["account_id"][0]
+            bank.time_command("explain", "explain", "--", account_id)
+            bank.time_correction()
+            time.sleep(round_interval)
+            bank.time_part("peak_part", row_count=_PEAK_ROW_COUNT)
+    if is_last:
+        result |= compute_roofline(config_path.parent / "state", scores["account_id"])
+    durations = bank.read_durations()
+    return result | {
+        "count_median_p99_max_s": _summarize_durations(durations),
+        "slowest_part_timeline": _describe_slowest_part(
+            durations.filter(pl.col("at") > launched_at)
+        ),
+        "part_seconds": durations.filter(stage="part")["seconds"].to_list(),
+        "pass_seconds": durations.filter(stage="pass")["seconds"].to_list(),
         "peak_anonymous_gib": bank.peak_anonymous_gib,
-        **compute_roofline(config_path.parent / "state", scores["account_id"]),
     }
+
+
+def _describe_slowest_part(durations: pl.DataFrame) -> list[str]:
+    """Return each long stage that overlaps the slowest part, with its start and end after that."""
+    _, at, seconds, _ = durations.filter(stage="part").top_k(1, by="seconds").row(0)
+    stages = durations.select("stage", start=pl.col("at") - at, length="seconds").sort("start")
+    return [
+        f"{stage} {start:.1f} {start + length:.1f}"
+        for stage, start, length in stages.rows()
+        if start < seconds and start + length > 0 and length > seconds / 20
+    ]
 
 
 def _summarize_durations(durations: pl.DataFrame) -> dict[str, list[float]]:
