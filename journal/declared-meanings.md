@@ -29,3 +29,18 @@ gave the same rows, 5 a deliberately different result, and 14 an error that name
 - `features == ()` was taken to mean the labels table. An accounts table without features has it too, and accepted a change log.
 - A Delta commit's version looked like the right order of parts, but a log cleanup removes it. The logged time of a file,
   made monotonic over the remaining commits, survives. Whether a cleaned commit was a rewrite is lost.
+
+## What no reader can decide
+Each pair gives the client the same files and the same state, and needs different answers. So these stay limits.
+
+| Files | One situation | The other | Settled by |
+|---|---|---|---|
+| 25% of the accounts are labelled, half of them 1 | A list of fraud and of cleared alerts: the rest is legitimate | A random sample of a balanced task: the rest is unknown | `empty_labels` |
+| The account `47110-00`, and an endpoint `47110.00` | One sub-account in two spellings | The account 47110 of another bank, which a spreadsheet wrote as a decimal | `id_format` |
+| Most labels 0 vanish | The bank has withdrawn its cleared alerts | A filter of the export drops them | `empty_labels = "legitimate"`, or `accept-baseline` |
+| 9% of the accounts have the label 1, and 16 the label 0 | A fraud list with 16 cleared alerts | A labelled segment with 16 frauds, inverted | The same |
+| 700 new labels 0 on accounts that resemble the fraud | A batch of cleared alerts | Confirmed alerts, exported with the wrong value | The same |
+| Examples of 0.2 under the key of `7`, no graph store, and a correction of `007` under exact matching | 0.2 matched loosely, and they are those of `007` | 0.2 matched exactly, and they are those of a closed account `7` | Keeping `state/graphs` |
+
+One case is not of this kind. Labels that are shuffled among often confirmed alerts are missed, although a client that saw
+them before could count the changed ones. That needs a new published statistic, and was not built.

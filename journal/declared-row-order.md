@@ -89,3 +89,14 @@ With four new kinds of histories, seeds 10000 to 12047 gave five wrong ones: a r
 shard of a reused number. After their fix, the unused seeds 20000 to 22047 (21,080 ingests) gave no wrong value. The ordinary
 and declared kinds had no conflict, and the new kinds had one for 3% to 7% of the checked ids. The generator keeps the
 documented limits: its cycles have at least seven numbers.
+
+## An independent check
+Seeds 40000 to 41023 gave one wrong history of 1,024. A counter had restarted, and the conflict between `12/` and `3/` was
+reported. An erasure then rewrote every file in place, which renewed the arrival of the row in `12/`, and the conflict ended
+silently with the older value. An arrival is only an upper bound, so the comparison now uses the lower one, as it does for
+values. RESULT
+
+The 31 tests named `*_applies_or_conflicts` were run with a record of every value that each id had had. In each conflict that
+keeps another value than the newest, the newest repeats an earlier value of its id, which is the changelog's upgrade step. 0.3
+documented that such a row wins by its modification time. One test also lost a first correction, because its file names had
+the day 00; it now has valid dates.

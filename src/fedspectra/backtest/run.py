@@ -4,7 +4,7 @@ import math
 import multiprocessing
 import tempfile
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator
 from concurrent.futures import Future, ProcessPoolExecutor, as_completed
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -79,7 +79,9 @@ class Steps:
     flags: list[bool] = field(default_factory=list)
 
 
-def run_backtest(config: ClientConfig, report_progress: ProgressCallback) -> tuple[Backtest, Steps]:
+def run_backtest(
+    config: ClientConfig, fault_names: Collection[str], report_progress: ProgressCallback
+) -> tuple[Backtest, Steps]:
     """Replay the files of `config`. Nothing in its state directory changes."""
     source, policy = apply_model_policy(config)
     source, bank_id = detach_spools(source), "bank"
@@ -110,13 +112,17 @@ def run_backtest(config: ClientConfig, report_progress: ProgressCallback) -> tup
         incidents: dict[str, IncidentReport] = {}
         futures: dict[Future[list[Trial]], str] = {}
         context = multiprocessing.get_context("spawn")
-        pool = ProcessPoolExecutor(min(get_thread_count(), len(FAULTS)), context, start_worker)
+        pool = ProcessPoolExecutor(min(get_thread_count(), len(fault_names)), context, start_worker)
         try:
             for checkpoint, onset, end in _replay_rows(
                 run, stops, directory, steps, incidents, report_progress
             ):
                 arguments = stops[onset : end + 1], start_time + SLOT_SECONDS * onset
-                futures |= {pool.submit(run_trials, checkpoint, f, *arguments): f for f in FAULTS}
+                futures |= {
+                    pool.submit(run_trials, checkpoint, f, *arguments): f
+                    for f in FAULTS
+                    if f in fault_names
+                }
             for count, _ in enumerate(as_completed(futures), 1):
                 report_progress("Injecting faults", count, len(futures))
         finally:

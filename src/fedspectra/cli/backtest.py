@@ -22,12 +22,17 @@ def backtest_bank(
     output: Annotated[Path, typer.Option(help="The HTML report.", dir_okay=False)] = Path(
         "backtest.html"
     ),
+    faults: Annotated[
+        list[str] | None,
+        typer.Option("--fault", help="Inject only this fault, such as random_drop. Repeatable."),
+    ] = None,
     as_json: JsonOption = False,
 ) -> None:
     """Replay one bank's files offline: its past incidents, and the faults that would be caught."""
     from rich.console import Console
     from rich.progress import Progress, TaskID
 
+    from fedspectra.backtest.faults import FAULTS
     from fedspectra.backtest.report import render_report
     from fedspectra.backtest.run import run_backtest
     from fedspectra.client.config import load_client_config
@@ -38,6 +43,8 @@ def backtest_bank(
     settings.check_outside_input(output, "--output")
     if not output.parent.is_dir():
         raise ConfigurationError(f"--output {output}: the directory {output.parent} is missing.")
+    if unknown := {*(faults or ())} - FAULTS.keys():
+        raise ConfigurationError(f"--fault {min(unknown)} is not one of {', '.join(FAULTS)}.")
     unwind_on_signal()
     tasks: dict[str, TaskID] = {}
     with Progress(console=Console(stderr=True), refresh_per_second=2) as progress:
@@ -48,7 +55,7 @@ def backtest_bank(
             progress.update(tasks[stage], completed=count, total=total)
 
         try:
-            backtest, steps = run_backtest(settings, report_progress)
+            backtest, steps = run_backtest(settings, faults or [*FAULTS], report_progress)
         except InputError as error:
             raise InputError(append_toml_lines(str(error))) from error
     print(msgspec.json.encode(backtest).decode() if as_json else _format_backtest(backtest, output))

@@ -1,5 +1,7 @@
 """`incidents` and `acknowledge`: the incident log."""
 
+import asyncio
+from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
 import msgspec
@@ -19,7 +21,9 @@ if TYPE_CHECKING:
 
 
 def print_incidents(
-    kit_directory: OperatorKitArgument,
+    kit: Annotated[
+        Path, typer.Argument(help="The operator's start-up kit, or a bank's TOML file for its own.")
+    ],
     incident_id: Annotated[
         str | None, typer.Argument(help="Print this incident as text to send to its bank.")
     ] = None,
@@ -30,7 +34,7 @@ def print_incidents(
     """List every incident, oldest first, or print one for its bank."""
     from fedspectra.detection.incident_reports import format_report
 
-    reports = call_operator(kit_directory, timeout, lambda operator: operator.get_incidents())
+    reports = asyncio.run(_fetch_incidents(kit, timeout))
     if incident_id is None:
         reports = [report for report in reports if not only_open or report.ended_at is None]
         print(msgspec.json.encode(reports).decode() if as_json else format_incidents(reports))
@@ -51,6 +55,20 @@ def acknowledge_incident(
         kit_directory, timeout, lambda client: client.acknowledge_incident(incident_id, note)
     )
     print(f"Acknowledged {incident_id}.")
+
+
+async def _fetch_incidents(kit: Path, timeout: float) -> "list[IncidentReport]":
+    from fedspectra.protocol.notification import IncidentReport
+    from fedspectra.protocol.wire import decode_reply
+    from fedspectra.transport import Transport
+
+    if kit.is_file():
+        from fedspectra.client.config import load_client_config
+
+        kit = load_client_config(kit).kit_directory
+    async with Transport(kit) as transport:
+        response = await transport.request("GET", "/v1/incidents", timeout=timeout)
+    return decode_reply(response.body, list[IncidentReport])
 
 
 def format_incidents(reports: "list[IncidentReport]") -> str:

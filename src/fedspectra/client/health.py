@@ -46,6 +46,8 @@ class Health(msgspec.Struct, kw_only=True):
     """Of the steps whose latest run failed."""
     input_problems: tuple[str, ...] = ()
     """Why the latest ingest set parts aside, or kept a table's stored rows."""
+    refusals: dict[str, str] = msgspec.field(default_factory=dict)
+    """By table, the first of `input_problems` that is no conflict."""
     scoring_version: int | None = None
     """The version behind the bank's scores."""
     is_pinned: bool = False
@@ -61,6 +63,12 @@ class Health(msgspec.Struct, kw_only=True):
         except (FileNotFoundError, msgspec.DecodeError):
             return cls()
 
+    @staticmethod
+    def is_live(state_directory: Path) -> bool:
+        """Return whether a client has saved its health lately, as it does every few seconds."""
+        path = state_directory / _FILE_NAME
+        return path.exists() and time.time() - path.stat().st_mtime < _MIN_TIMEOUT
+
     def without_steps(self) -> Self:
         """Return what remains true once the process that ran the steps has ended."""
         return msgspec.structs.replace(self, step_start_times={}, step_errors={})
@@ -73,7 +81,11 @@ class Health(msgspec.Struct, kw_only=True):
         """Record an ingest into `graphs` of the files that were delivered before `started_at`."""
         assert graphs.current is not None
         # A table that is held for an invalid part has that part's message.
-        self.input_problems = tuple({each.message: None for each in graphs.store.read_problems()})
+        problems = graphs.store.read_problems()
+        self.input_problems = tuple({each.message: None for each in problems})
+        self.refusals = {
+            each.table: each.message for each in reversed(problems) if each.cause != "conflict"
+        }
         modified_at = graphs.store.find_delivery_time()
         # Release 0.2 may have recorded the time of a file from a wrong clock.
         times = tuple(each for each in self.delivery_times if each <= max(time.time(), modified_at))

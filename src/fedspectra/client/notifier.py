@@ -1,4 +1,4 @@
-"""Tells the bank's webhook about its incidents, stalled rounds and unreachable replicas."""
+"""Tells the bank's webhook about its incidents, invalid files, stalls and unreachable replicas."""
 
 import asyncio
 import contextlib
@@ -94,6 +94,7 @@ class Notifier:
         self._version = 0
         self._has_events = asyncio.Event()
         self._outage_times: dict[str, int] = {}
+        self._refusal_times: dict[str, int] = {}
         self._unreachable_replicas: dict[str, ReplicaAddress] = {}
         """By the id of their notification."""
 
@@ -153,6 +154,16 @@ class Notifier:
             notification_id = f"{kit.name}-unready-{compute_digest(problem.encode())[:16]}"
             text = f"{kit.name}: {problem}"
             conditions.append(Notification(id=notification_id, event="model_unready", text=text))
+        refusals = health.refusals
+        self._refusal_times = {t: self._refusal_times.get(t, int(time.time())) for t in refusals}
+        conditions += (
+            Notification(
+                id=f"{kit.name}-{table}-set-aside-since-{since}",
+                event="input_set_aside",
+                text=f"{kit.name} has set aside files of its {table} table: {refusals[table]}",
+            )
+            for table, since in self._refusal_times.items()
+        )
         self._unreachable_replicas = {}
         for replica in ConfigurationStore(self._kit_directory, self._path.parent).current.replicas:
             try:

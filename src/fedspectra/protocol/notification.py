@@ -17,6 +17,7 @@ NotificationEvent = Literal[
     "round_stalled",
     "replica_down",
     "version_held",
+    "input_set_aside",
     "model_unready",
 ]
 

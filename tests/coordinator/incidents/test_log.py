@@ -108,3 +108,23 @@ async def test_observer_can_monitor_but_not_change_or_read_totals(tmp_path):
             await run_command("revoke-observer", tmp_path / "operator", "monitor")
             with pytest.raises(RejectedError, match="observer 'monitor' is revoked"):
                 await transport.request("GET", "/metrics")
+
+
+async def test_bank_lists_only_its_own_incidents_without_the_note(tmp_path):
+    async with run_cluster(tmp_path, BANKS) as cluster:
+        await run_round(cluster, 0, is_faulty=True)
+        (report,) = json.loads(await run_command("incidents", tmp_path / "operator", "--json"))
+        await run_command(
+            "acknowledge", tmp_path / "operator", report["incident_id"], "--note", "x"
+        )
+        lists = {}
+        for bank_id in "ab":
+            (path := tmp_path / "bank.toml").write_text(
+                f'kit_directory = "{cluster.get_kit_directory(bank_id)}"\n'
+                '[input]\naccounts = "input/a.csv"\ntransfers = "input/t.csv"\n'
+            )
+            lists[bank_id] = json.loads(await run_command("incidents", path, "--json"))
+
+    acknowledged_at = lists["a"][0]["acknowledged_at"]
+    assert lists == {"a": [report | {"acknowledged_at": acknowledged_at, "note": None}], "b": []}
+    assert acknowledged_at

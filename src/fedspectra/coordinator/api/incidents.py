@@ -1,5 +1,7 @@
 """The endpoints of the incident log."""
 
+from msgspec.structs import replace
+
 from fedspectra.coordinator import audit
 from fedspectra.coordinator.api.context import MONITORING_ROLES, ApiContext, RouteTable
 from fedspectra.coordinator.api.operator import create_audit_record
@@ -10,10 +12,13 @@ from fedspectra.protocol.wire import RejectedError, decode_message
 ROUTES = RouteTable()
 
 
-@ROUTES.add_route("GET", "/v1/incidents", *MONITORING_ROLES)
+@ROUTES.add_route("GET", "/v1/incidents", "bank", *MONITORING_ROLES)
 async def get_incidents(context: ApiContext, request: Request) -> Response:
     await context.replica.synchronize()
-    return create_json_response(await context.replica.read_incidents())
+    reports, identity = await context.replica.read_incidents(), request.identity
+    if identity.role == "bank":
+        reports = [replace(each, note=None) for each in reports if each.bank_id == identity.name]
+    return create_json_response(reports)
 
 
 @ROUTES.add_route("POST", "/v1/incidents/(?P<incident_id>[^/]+)/acknowledgements", "operator")
