@@ -3,14 +3,16 @@
 import re
 from collections.abc import Sequence
 from datetime import UTC, datetime, timedelta
-from typing import TYPE_CHECKING
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
 
 import msgspec
+import typer
 
+from fedspectra.cli.bank_status import print_bank_status
 from fedspectra.cli.operator import (
     DEFAULT_TIMEOUT,
     JsonOption,
-    OperatorKitArgument,
     TimeoutOption,
     call_operator,
 )
@@ -24,13 +26,18 @@ RENEWAL_PERIOD = timedelta(days=30)
 
 
 def print_status(
-    kit_directory: OperatorKitArgument,
+    kit: Annotated[
+        Path, typer.Argument(help="The operator's start-up kit, or a bank's TOML file for its own.")
+    ],
     as_json: JsonOption = False,
     timeout: TimeoutOption = DEFAULT_TIMEOUT,
 ) -> None:
     """Show the latest version, what the open round waits for, the replicas and flagged banks."""
+    if kit.is_file():
+        print_bank_status(kit, as_json)
+        return
     try:
-        status = call_operator(kit_directory, timeout, lambda operator: operator.get_status())
+        status = call_operator(kit, timeout, lambda operator: operator.get_status())
     except UnavailableError as error:
         raise UnavailableError(separate_next_step(str(error))) from None
     print(msgspec.json.encode(status).decode() if as_json else format_status(status))
@@ -56,7 +63,7 @@ def format_status(status: "ClusterStatus") -> str:
     flagged = [
         bank.client_id
         + (" (inactive)" if bank.trust is None else f" (trust {bank.trust:.2g})")
-        + (f": {bank.diagnosis.kind}" if bank.diagnosis else "")
+        + (f": {bank.diagnosis.cause}" if bank.diagnosis else "")
         for bank in banks
         if bank.flagged
     ]

@@ -226,7 +226,12 @@ class Client:
             self._ingested_source, pinned.graph, self.read_clock(), self._entry
         )
         train = partial(
-            create_update, pinned, model_version, self.client_id, observed_at=observed_at
+            create_update,
+            pinned,
+            model_version,
+            self.client_id,
+            observed_at=observed_at,
+            has_set_aside_parts="transfers" in self.health.refusals,
         )
         # Without the bank's scores, the round could lose its quorum and the detector its evidence.
         can_train = self._readiness.can_train(model_version)
@@ -362,7 +367,7 @@ class Client:
         logger.warning(
             "%s. The bank is FLAGGED: %s fault since snapshot %d: %s (deviations: %s). %s",
             summary,
-            diagnosis.kind,
+            diagnosis.cause,
             diagnosis.first_snapshot,
             summarize_fault(diagnosis),
             evidence,

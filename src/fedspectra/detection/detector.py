@@ -149,11 +149,15 @@ class Detector:
             bank.incidents = apply_corrections(bank.incidents, contribution.feed.corrections)
         diagnosis = None
         if incident := get_open_incident(bank.incidents):
+            if feed and feed.has_set_aside_parts:
+                incident = replace(incident, has_set_aside_parts=True)
+                bank.incidents = (*bank.incidents[:-1], incident)
             diagnosis = Diagnosis(
                 kind=incident.kind,
                 rate=incident.rate,
                 first_snapshot=incident.first_snapshot,
                 evidence=incident.evidence,
+                has_set_aside_parts=incident.has_set_aside_parts,
             )
         suspicion = INCIDENT_SUSPICION * max((finding.level for finding in findings), default=0.0)
         unrepaired_share = signatures.estimate_unrepaired_share(bank, contribution)

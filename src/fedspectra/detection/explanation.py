@@ -7,12 +7,13 @@ from fedspectra.detection.statistics import STATISTICS
 from fedspectra.detection.window.hypotheses import HYPOTHESES
 from fedspectra.protocol.evidence import APPEND_SOURCE, FeedStatus
 from fedspectra.protocol.incident import Incident
-from fedspectra.protocol.signature import Diagnosis, FaultKind
+from fedspectra.protocol.signature import Diagnosis, FaultCause
 
 MEANINGS = {each.name: each.meaning for each in HYPOTHESES}
 MEANINGS |= {each.name: each.meaning for each in ACCOUNT_TESTS}
 MEANINGS |= {name: each.meaning for name, each in STATISTICS.items()}
-_SUMMARIES: dict[FaultKind, str] = {
+_SUMMARIES: dict[FaultCause, str] = {
+    "set_aside": "the client has set aside invalid part files, so their rows are missing",
     "duplicate": "duplicates of about {:.0%} of the rows",
     "phantom": "invented rows, about {:.0%} of the true ones",
     "drop": "about {:.0%} of the rows are missing",
@@ -23,7 +24,8 @@ _SUMMARIES: dict[FaultKind, str] = {
     "labels": "the labels do not belong to their accounts",
     "features": "a feature has lost its values",
 }
-_SIGNATURE_ADVICE: dict[FaultKind, str] = {
+_SIGNATURE_ADVICE: dict[FaultCause, str] = {
+    "set_aside": "`fedspectra status BANK_TOML` names the files, and what is wrong with them.",
     "duplicate": "Look for replayed batches, retries that assign new ids, or overlapping exports.",
     "phantom": "Look for a join on a wrong or non-unique key, or test data in the export.",
     "drop": "Look for a missing partition or time range, a row limit, or a failed batch.",
@@ -34,15 +36,15 @@ _SIGNATURE_ADVICE: dict[FaultKind, str] = {
 
 def summarize_fault(fault: Diagnosis | Incident) -> str:
     """Return a phrase such as "about 20% of the rows are missing"."""
-    return _SUMMARIES[fault.kind].format(fault.rate)
+    return _SUMMARIES[fault.cause].format(fault.rate)
 
 
 def get_advice(fault: Diagnosis | Incident) -> str:
     """Return what the bank should check: the advice of the strongest evidence of the kind."""
     for name in sorted(fault.evidence, key=lambda name: -fault.evidence[name]):
-        if name in STATISTICS and STATISTICS[name].kind == fault.kind:
+        if name in STATISTICS and STATISTICS[name].kind == fault.cause:
             return STATISTICS[name].advice
-    return _SIGNATURE_ADVICE.get(fault.kind, "")
+    return _SIGNATURE_ADVICE.get(fault.cause, "")
 
 
 def find_monitoring_limit(
@@ -51,6 +53,8 @@ def find_monitoring_limit(
     """Return why some faults cannot be seen in a report with evidence from `sources`, or None."""
     if feed and release and release.startswith("0.3."):
         return "no arrival times"
+    if feed and feed.has_set_aside_parts:
+        return "invalid parts set aside"
     if feed and feed.is_silent:
         return "silent feed"
     if APPEND_SOURCE in sources:

@@ -57,12 +57,11 @@ def observe_delivery(
         state = None
     if feed.deadlines and not isinstance(state, Excused):
         state = Expected(feed.deadlines)
-    if (
-        isinstance(state, Expected)
-        and feed.observed_at is not None
-        and feed.observed_at >= state.deadlines.missed_at
-    ):
-        return state, _FAULTY
+    if isinstance(state, Expected) and feed.observed_at is not None:
+        # A holiday explains a silent feed, but no invalid parts.
+        is_refused = feed.has_set_aside_parts and feed.is_silent
+        if is_refused or feed.observed_at >= state.deadlines.missed_at:
+            return state, _FAULTY
     return state, _HEALTHY if has_delivered else None
 
 

@@ -35,7 +35,7 @@ def _create_report(entry: Contributor, incident: Incident, current_time: float) 
     return IncidentReport(
         incident_id=f"{entry.client_id}-{digest[:8]}",
         bank_id=entry.client_id,
-        kind=incident.kind,
+        kind=incident.cause,
         rate=incident.rate,
         started_at=select_time("started_at", incident.started_at),
         detected_at=select_time("detected_at", incident.detected_at),

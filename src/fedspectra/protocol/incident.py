@@ -1,7 +1,7 @@
 """The record of a fault that a person is asked to act on."""
 
 from fedspectra.protocol.base import Message
-from fedspectra.protocol.signature import FaultKind
+from fedspectra.protocol.signature import FaultCause, FaultKind, name_cause
 
 
 class Incident(Message, frozen=True, kw_only=True, omit_defaults=True):
@@ -31,6 +31,12 @@ class Incident(Message, frozen=True, kw_only=True, omit_defaults=True):
     """The bank's revocation closed it, so the fault may have continued after `ended_at`."""
     remaining_share: float = 1.0
     """The share of its faulty rows that the bank has not corrected since it closed."""
+    has_set_aside_parts: bool = False
+    """Whether the bank reported `FeedStatus.has_set_aside_parts` while it was open."""
+
+    @property
+    def cause(self) -> FaultCause:
+        return name_cause(self.kind, self.has_set_aside_parts)
 
     @property
     def is_open(self) -> bool:

@@ -6,7 +6,7 @@ from msgspec import Meta
 
 from fedspectra.protocol.base import ClientId, Message
 from fedspectra.protocol.operator import OperationId
-from fedspectra.protocol.signature import FaultKind
+from fedspectra.protocol.signature import FaultCause
 
 Resolution = Literal["fixed", "rows_missing", "accepted", "revoked", "lost"]
 IncidentTime = Literal["started_at", "detected_at", "ended_at"]
@@ -39,7 +39,7 @@ class IncidentReport(Message, frozen=True, kw_only=True):
 
     incident_id: str
     bank_id: ClientId
-    kind: FaultKind
+    kind: FaultCause
     rate: float
     started_at: float
     detected_at: float

@@ -23,6 +23,7 @@ FaultKind = Literal[
     "labels",
     "features",
 ]
+FaultCause = Literal[FaultKind, "set_aside"]
 ROW_FAULT_KINDS: tuple[FaultKind, ...] = ("duplicate", "phantom", "drop")
 """The kinds that add or remove rows. Repair handles only these."""
 
@@ -172,7 +173,7 @@ class ScoreReport(Message, frozen=True, kw_only=True, omit_defaults=True):
     """Whether the bank's gate keeps the latest version from scoring its accounts."""
 
 
-class Diagnosis(Message, frozen=True, kw_only=True):
+class Diagnosis(Message, frozen=True, kw_only=True, omit_defaults=True):
     """Why a bank is flagged."""
 
     kind: FaultKind
@@ -181,3 +182,15 @@ class Diagnosis(Message, frozen=True, kw_only=True):
     first_snapshot: int
     evidence: dict[str, float]
     """Statistic name to standardized deviation, for the statistics that caused the flag."""
+    has_set_aside_parts: bool = False
+    """That of the incident."""
+
+    @property
+    def cause(self) -> FaultCause:
+        """What a person is told: `kind`, unless the client itself refuses the missing rows."""
+        return name_cause(self.kind, self.has_set_aside_parts)
+
+
+def name_cause(kind: FaultKind, has_set_aside_parts: bool) -> FaultCause:
+    """Return "set_aside" for rows that are missing while parts are set aside, and else `kind`."""
+    return "set_aside" if has_set_aside_parts and kind in ("drop", "stale") else kind

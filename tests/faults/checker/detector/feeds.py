@@ -21,6 +21,10 @@ class Silence:
             self.deadlines = feed.get("deadlines") or self.deadlines
         if self.deadlines and feed.get("observed_at", -math.inf) >= self.deadlines[1]:
             return True
+        if self.deadlines and feed.get("has_set_aside_parts") and feed.get("deadlines"):
+            return feed["observed_at"] > feed["deadlines"][0] + 600 or (
+                False if has_delivered else None
+            )
         return False if has_delivered else None
 
     def list_findings(self, feed: dict) -> list[Finding]:
