@@ -94,7 +94,7 @@ documented limits: its cycles have at least seven numbers.
 Seeds 40000 to 41023 gave one wrong history of 1,024. A counter had restarted, and the conflict between `12/` and `3/` was
 reported. An erasure then rewrote every file in place, which renewed the arrival of the row in `12/`, and the conflict ended
 silently with the older value. An arrival is only an upper bound, so the comparison now uses the lower one, as it does for
-values.
+values. After that, 1,000 unused seeds of the four kinds with uncertain names (9,585 ingests) gave no wrong value.
 
 The 31 tests named `*_applies_or_conflicts` were run with a record of every value that each id had had. In each conflict that
 keeps another value than the newest, the newest repeats an earlier value of its id, which is the changelog's upgrade step. 0.3
