@@ -110,7 +110,7 @@ async def read_bank_certificates(
 
 async def store_bank_certificates(gateway: EtcdGateway, identities: Iterable[Identity]) -> None:
     """Store the certificates of `identities`, for `read_bank_certificates`."""
-    contents = {each.key_digest: encode_certificate(each.certificate) for each in identities}
+    contents = {each.key_digest: each.certificate for each in identities}
     await gateway.transact(success=[Put(_LATEST_PREFIX + k, v) for k, v in contents.items()])
 
 
@@ -120,7 +120,7 @@ async def find_latest_certificate(gateway: EtcdGateway, bank: Identity) -> bytes
     if stored and get_identity(load_pem_x509_certificate(stored)).expires_at >= bank.expires_at:
         return stored
     await store_bank_certificates(gateway, [bank])
-    return encode_certificate(bank.certificate)
+    return bank.certificate
 
 
 def _find_issued_expiries(records: Iterable[AuditRecord]) -> dict[ClientId, float]:

@@ -11,6 +11,7 @@ from dataclasses import dataclass, field
 from typing import cast
 
 from cryptography import x509
+from cryptography.hazmat.primitives.serialization import Encoding
 from cryptography.x509.oid import NameOID
 
 from fedspectra.pki.keys import compute_key_digest
@@ -31,7 +32,8 @@ class Identity:
     """Unix time."""
     needs_pinned_key: bool = False
     """Whether this replica certificate is valid only while `KeySet.replica_keys` has its key."""
-    certificate: x509.Certificate = field(kw_only=True, repr=False, compare=False)
+    certificate: bytes = field(kw_only=True, repr=False, compare=False)
+    """As PEM. An HTTP worker pickles an identity."""
 
 
 def create_subject(role: Role, name: str, needs_pinned_key: bool = False) -> x509.Name:
@@ -53,7 +55,7 @@ def get_identity(certificate: x509.Certificate) -> Identity:
         key_digest=compute_key_digest(certificate.public_key()),
         expires_at=certificate.not_valid_after_utc.timestamp(),
         needs_pinned_key=needs_pinned_key,
-        certificate=certificate,
+        certificate=certificate.public_bytes(Encoding.PEM),
     )
 
 
