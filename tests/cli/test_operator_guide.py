@@ -17,7 +17,7 @@ def test_commands_take_a_consortium_from_init_to_restore(tmp_path):
     started_at = time.time()
     output = run_shell_script(script, tmp_path)
     actions = re.findall(r"Z  operator  (\S+)", output)
-    assert actions == ["enroll", "accept-baseline", "rollback", *["renew"] * 5, "revoke"]
+    assert actions == [*["enroll"] * 2, "accept-baseline", "rollback", *["renew"] * 5, "revoke"]
     status = json.loads(output.splitlines()[-1])
     assert status["head"]["origin"] == "restore"
     assert 1000 * started_at < status["head"]["version"] < 1000 * time.time()

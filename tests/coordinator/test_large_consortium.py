@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from fedspectra.coordinator.certificates import CertificateRegistry
-from fedspectra.coordinator.enrollment import validate_enrollment
+from fedspectra.coordinator.enrollment import validate_enrollments
 from fedspectra.protocol.base import compute_digest
 from fedspectra.protocol.errors import InputError
 from fedspectra.protocol.kit import Enrollment
@@ -20,9 +20,9 @@ ENROLLMENTS = {f"bank-{n:05}": Enrollment(1 + n, f"{n:064x}") for n in range(MAX
 
 def test_enrollment_past_the_limit_is_refused():
     enrollment = Enrollment(1, 64 * "f")
-    validate_enrollment("bank-00000", enrollment, ENROLLMENTS, ())
+    validate_enrollments({"bank-00000": enrollment}, ENROLLMENTS, ())
     with pytest.raises(InputError, match="exceeds the limit of 12000 banks"):
-        validate_enrollment("another", enrollment, ENROLLMENTS, ())
+        validate_enrollments({"another": enrollment}, ENROLLMENTS, ())
 
 
 def test_pair_state_has_the_largest_banks_only():

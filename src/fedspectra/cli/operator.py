@@ -86,6 +86,37 @@ def enroll_bank(
     print(f"Send the files in {output} to the bank.")
 
 
+def enroll_directory(
+    kit_directory: OperatorKitArgument,
+    directory: Annotated[Path, typer.Argument(help="Has banks.csv, and ID.pem for each row.")],
+    output: Annotated[Path, typer.Option(help="Gets a directory of files for each bank.")],
+    suspended: Annotated[
+        bool, typer.Option("--suspended", help="Leave them out of the quorum until `resume`.")
+    ] = False,
+    timeout: TimeoutOption = DEFAULT_TIMEOUT,
+) -> None:
+    """Enroll many banks, and print the id and the key digest of each. Repeating it is safe."""
+    from fedspectra.operator.applications import read_applications
+    from fedspectra.operator.certificates import enroll_banks
+
+    applications = read_applications(directory, output, is_suspended=suspended)
+    digests = call_operator(kit_directory, timeout, lambda each: enroll_banks(each, applications))
+    print("\n".join(f"{name} {digest}" for name, digest in digests.items()))
+    typer.echo(f"Enrolled {len(digests):,} banks. Send each its directory in {output}.", err=True)
+
+
+def renew_banks(
+    kit_directory: OperatorKitArgument, timeout: TimeoutOption = DEFAULT_TIMEOUT
+) -> None:
+    """Extend the banks' certificates. Each running client installs its own."""
+    from fedspectra.operator.certificates import renew_bank_certificates
+
+    count, other_ids = call_operator(kit_directory, timeout, renew_bank_certificates)
+    print(f"Renewed the certificates of {count:,} banks.")
+    if other_ids:
+        print(f"Use `renew` for those whose client has never asked for one: {' '.join(other_ids)}")
+
+
 def revoke_bank(
     kit_directory: OperatorKitArgument,
     bank_id: BankArgument,

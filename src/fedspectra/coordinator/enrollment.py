@@ -1,6 +1,7 @@
 """The rules for changing a bank's enrollment. Pure functions."""
 
 import re
+from collections import defaultdict
 from collections.abc import Collection, Iterable, Mapping
 
 from msgspec.structs import replace
@@ -34,13 +35,52 @@ def find_revoked_keys(audit_log: Iterable[AuditRecord]) -> dict[Digest, ClientId
     return keys
 
 
-def validate_enrollment(
-    client_id: ClientId,
-    enrollment: Enrollment,
+def validate_enrollments(
+    changes: Mapping[ClientId, Enrollment],
     enrollments: Mapping[ClientId, Enrollment],
     revoked_keys: Collection[Digest],
 ) -> None:
-    """Raise InputError unless `enrollment` may be stored for `client_id` beside `enrollments`."""
+    """Raise InputError unless all of `changes` may be stored beside the other `enrollments`."""
+    revoked_keys = {
+        *revoked_keys,
+        *(each.key_digest for each in enrollments.values() if each.revoked),
+    }
+    others = {name: e for name, e in enrollments.items() if not (e.revoked or name in changes)}
+    key_owners = {each.key_digest: name for name, each in others.items()}
+    code_owners = defaultdict(list)
+    for name, other in others.items():
+        for code in other.list_codes(name):
+            code_owners[code].append(name)
+    for client_id, enrollment in changes.items():
+        _validate_fields(client_id, enrollment)
+        if enrollment.revoked:
+            continue
+        if enrollment.key_digest in revoked_keys:
+            raise InputError(
+                f"key {enrollment.key_digest} was revoked, and cannot be enrolled again. Bank "
+                f"{client_id!r} creates another with `fedspectra request-certificate --new-key`."
+            )
+        if len(others) >= MAX_BANK_COUNT:
+            raise InputError(
+                f"bank {client_id!r} exceeds the limit of {MAX_BANK_COUNT} banks. Revoke one first."
+            )
+        for code in sorted(enrollment.list_codes(client_id)):
+            for name in code_owners[code]:
+                if enrollment.bank_codes or others[name].bank_codes:
+                    raise InputError(
+                        f"bank code {code!r} of {client_id!r} already names {name!r}. "
+                        f"Enroll {name!r} again with other codes first."
+                    )
+            code_owners[code].append(client_id)
+        if (name := key_owners.setdefault(enrollment.key_digest, client_id)) != client_id:
+            raise InputError(
+                f"the key of {client_id!r} is already enrolled as {name!r}. "
+                "Pass this bank's own certificate request."
+            )
+        others[client_id] = enrollment
+
+
+def _validate_fields(client_id: ClientId, enrollment: Enrollment) -> None:
     validate_name(client_id)
     if not 1 <= enrollment.account_count <= MAX_ACCOUNT_COUNT:
         raise InputError(
@@ -52,21 +92,6 @@ def validate_enrollment(
             f"bank {client_id!r} has key digest {enrollment.key_digest!r}; "
             "use 64 hexadecimal digits."
         )
-    if enrollment.revoked:
-        return
-    if enrollment.key_digest in revoked_keys or any(
-        other.revoked and other.key_digest == enrollment.key_digest
-        for other in enrollments.values()
-    ):
-        raise InputError(
-            f"key {enrollment.key_digest} was revoked, and cannot be enrolled again. The bank "
-            "creates another with `fedspectra request-certificate --new-key`."
-        )
-    others = {name: e for name, e in enrollments.items() if name != client_id and not e.revoked}
-    if len(others) >= MAX_BANK_COUNT:
-        raise InputError(
-            f"bank {client_id!r} exceeds the limit of {MAX_BANK_COUNT} banks. Revoke one first."
-        )
     if len(enrollment.bank_codes) > MAX_BANK_CODE_COUNT:
         raise InputError(
             f"bank {client_id!r} has {len(enrollment.bank_codes)} bank codes; "
@@ -77,20 +102,6 @@ def validate_enrollment(
             raise InputError(
                 f"bank code {code!r} is invalid; "
                 f"use 1 to {MAX_BANK_CODE_LENGTH} printable characters."
-            )
-    codes = enrollment.list_codes(client_id)
-    for name, other in others.items():
-        if (enrollment.bank_codes or other.bank_codes) and (
-            shared := codes & other.list_codes(name)
-        ):
-            raise InputError(
-                f"bank code {min(shared)!r} of {client_id!r} already names {name!r}. "
-                f"Enroll {name!r} again with other codes first."
-            )
-        if other.key_digest == enrollment.key_digest:
-            raise InputError(
-                f"the key of {client_id!r} is already enrolled as {name!r}. "
-                "Pass this bank's own certificate request."
             )
 
 

@@ -1,8 +1,10 @@
 """A bank's certificate request, the operator's answer to it, and renewal."""
 
 import logging
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import NamedTuple
 
 from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric.types import (
@@ -10,7 +12,7 @@ from cryptography.hazmat.primitives.asymmetric.types import (
     PrivateKeyTypes,
 )
 
-from fedspectra.operator.client import OperatorClient
+from fedspectra.operator.client import EnrollmentRequest, OperatorClient
 from fedspectra.pki import layout
 from fedspectra.pki.authority import (
     Authority,
@@ -19,6 +21,7 @@ from fedspectra.pki.authority import (
     read_certificate,
     read_requested_key,
 )
+from fedspectra.pki.identity import get_identity
 from fedspectra.pki.keys import (
     compute_key_digest,
     create_private_key,
@@ -27,7 +30,7 @@ from fedspectra.pki.keys import (
 )
 from fedspectra.protocol.base import ClientId, Digest
 from fedspectra.protocol.configuration import CONFIGURATION_FILE
-from fedspectra.protocol.errors import FedspectraError, InputError
+from fedspectra.protocol.errors import FedspectraError, InputError, VerificationError
 from fedspectra.protocol.kit import (
     KIT_FILE,
     Kit,
@@ -42,6 +45,8 @@ from fedspectra.transport.configuration import ConfigurationStore
 logger = logging.getLogger(__name__)
 
 _NAME_CHECK_TIMEOUT = 5.0
+_WRITER_COUNT = 32
+"""Threads whose fsync calls the file system combines."""
 
 
 def write_request(kit_directory: Path, *, new_key: bool = False) -> Digest:
@@ -74,6 +79,16 @@ def read_request(request_path: Path) -> CertificatePublicKeyTypes:
         ) from error
 
 
+class Application(NamedTuple):
+    """A bank to enroll. `bank_codes` and `is_suspended` are those of `OperatorClient.enroll`."""
+
+    request_path: Path
+    account_count: int
+    output_directory: Path
+    bank_codes: Sequence[str] | None = None
+    is_suspended: bool = False
+
+
 async def enroll_bank(
     operator: OperatorClient,
     client_id: ClientId,
@@ -84,36 +99,72 @@ async def enroll_bank(
     *,
     is_suspended: bool = False,
 ) -> Digest:
-    """Enroll the key of a signing request, and write the public files of the bank's kit.
+    """Return the key digest from `enroll_banks` with one `Application`."""
+    bank = Application(request_path, account_count, output_directory, bank_codes, is_suspended)
+    return (await enroll_banks(operator, {client_id: bank}))[client_id]
 
-    `bank_codes` and `is_suspended` are those of `OperatorClient.enroll`. Return the key's digest.
+
+async def enroll_banks(
+    operator: OperatorClient, applications: Mapping[ClientId, Application]
+) -> dict[ClientId, Digest]:
+    """Enroll the key of each signing request, and write the public files of its bank's kit.
+
+    Return the keys' digests. Every file is checked before the first change.
     """
-    public_key = read_request(request_path)
-    key_digest, configuration = compute_key_digest(public_key), await operator.get_configuration()
-    if (
-        key_digest in configuration.keys.revoked_key_digests
-        or (operator.kit_directory / layout.OBSERVER_KEYS / key_digest).exists()
-    ):
-        raise InputError(
-            f"{request_path}: key {key_digest} is revoked or an observer's. The bank creates "
-            "another with `fedspectra request-certificate --new-key`."
-        )
-    replicas = list_public_addresses(configuration.replicas)
-    kit = Kit(role="bank", name=client_id, replicas=replicas)
-    other = read_kit(output_directory) if (output_directory / KIT_FILE).exists() else kit
-    if (other.role, other.name) != (kit.role, kit.name):
-        raise InputError(
-            f"{output_directory} holds the kit of {other.role} {other.name!r}. "
-            "Pass another --output."
-        )
+    keys = {name: read_request(each.request_path) for name, each in applications.items()}
+    digests = {name: compute_key_digest(key) for name, key in keys.items()}
+    configuration = await operator.get_configuration()
+    for name, (request_path, _, output_directory, *_) in applications.items():
+        validate_name(name)
+        if (
+            digests[name] in configuration.keys.revoked_key_digests
+            or (operator.kit_directory / layout.OBSERVER_KEYS / digests[name]).exists()
+        ):
+            raise InputError(
+                f"{request_path}: key {digests[name]} is revoked or an observer's. The bank "
+                "creates another with `fedspectra request-certificate --new-key`."
+            )
+        other = read_kit(output_directory) if (output_directory / KIT_FILE).exists() else None
+        if other and (other.role, other.name) != ("bank", name):
+            raise InputError(
+                f"{output_directory} holds the kit of {other.role} {other.name!r}. "
+                "Pass another --output."
+            )
     authority = Authority.load(operator.kit_directory)
-    create_directory(output_directory)
-    await operator.enroll(
-        client_id, account_count, key_digest, bank_codes, is_suspended=is_suspended
-    )
-    certificate = authority.issue_certificate(public_key, kit.role, kit.name)
-    write_public_files(output_directory, kit, certificate, operator.kit_directory)
-    return key_digest
+    replicas = list_public_addresses(configuration.replicas)
+
+    def write_kit(name: ClientId) -> None:
+        kit = Kit(role="bank", name=name, replicas=replicas)
+        certificate = authority.issue_certificate(keys[name], kit.role, name)
+        directory = applications[name].output_directory
+        write_public_files(directory, kit, certificate, operator.kit_directory)
+
+    with ThreadPoolExecutor(_WRITER_COUNT) as pool:
+        [*pool.map(create_directory, (each.output_directory for each in applications.values()))]
+        await operator.enroll_banks(
+            {
+                name: EnrollmentRequest(count, digests[name], codes, is_suspended)
+                for name, (_, count, _, codes, is_suspended) in applications.items()
+            }
+        )
+        [*pool.map(write_kit, applications)]
+    return digests
+
+
+async def renew_bank_certificates(operator: OperatorClient) -> tuple[int, list[ClientId]]:
+    """Renew through the replicas. Return the number of renewed banks, and the other banks."""
+    authority, renewed = Authority.load(operator.kit_directory), []
+    certificates = await operator.get_bank_certificates()
+    for name, content in certificates.items():
+        certificate = x509.load_pem_x509_certificate(content.encode())
+        if ((identity := get_identity(certificate)).role, identity.name) != ("bank", name):
+            raise VerificationError(f"a replica has sent another party's certificate for {name!r}")
+        renewed.append(encode_certificate(authority.renew_certificate(certificate)).decode())
+    await operator.publish_bank_certificates(renewed)
+    enrollments = await operator.get_enrollments()
+    return len(renewed), [
+        name for name, each in enrollments.items() if not (each.revoked or name in certificates)
+    ]
 
 
 async def check_observer_name(

@@ -4,9 +4,9 @@ import asyncio
 import base64
 import secrets
 import time
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from pathlib import Path
-from typing import Self, TypeVar
+from typing import NamedTuple, Self, TypeVar
 from urllib.parse import quote
 
 import msgspec
@@ -20,11 +20,14 @@ from fedspectra.protocol.kit import Enrollment, ReplicaAddress, read_kit, valida
 from fedspectra.protocol.notification import Acknowledgement, IncidentReport
 from fedspectra.protocol.operator import (
     BACKUP_PATH,
+    MAX_BATCH_LENGTH,
     AuditAction,
     AuditRecord,
     Backup,
+    BankRenewals,
     ConfigurationChange,
     EnrollmentChange,
+    EnrollmentChanges,
     PolicyChange,
     RenewalReport,
     RollbackRequest,
@@ -38,6 +41,15 @@ Reply = TypeVar("Reply")
 
 _POLL_INTERVAL = 0.1
 _STATUS_INTERVAL = 0.5
+
+
+class EnrollmentRequest(NamedTuple):
+    """The arguments of `OperatorClient.enroll`."""
+
+    account_count: int
+    key_digest: Digest
+    bank_codes: Sequence[str] | None = None
+    is_suspended: bool = False
 
 
 class OperatorClient:
@@ -151,23 +163,23 @@ class OperatorClient:
         If `bank_codes` is None, the bank keeps its codes. `is_suspended` also suspends the bank.
         Without it, an existing suspension lasts, unless the bank was revoked since.
         """
-        validate_name(client_id)
-        current = (await self.get_enrollments()).get(client_id, Enrollment(0, key_digest))
-        if current.key_digest != key_digest and not current.revoked:
-            raise InputError(
-                f"bank {client_id!r} is enrolled with another key. Choose another id, or revoke "
-                "the bank first to replace its key."
-            )
-        codes = current.bank_codes if bank_codes is None else tuple(bank_codes)
-        await self._change_enrollment(
-            client_id,
-            current,
-            account_count=account_count,
-            bank_codes=codes,
-            key_digest=key_digest,
-            revoked=False,
-            suspended=is_suspended or (current.suspended and not current.revoked),
-        )
+        request = EnrollmentRequest(account_count, key_digest, bank_codes, is_suspended)
+        current = (await self.get_enrollments()).get(client_id)
+        if enrollment := _plan_enrollment(client_id, current, request):
+            await self._put_enrollment(client_id, enrollment)
+
+    async def enroll_banks(self, requests: Mapping[ClientId, EnrollmentRequest]) -> None:
+        """Do as `enroll` for many banks, in atomic batches. Repeating it changes nothing twice."""
+        current = await self.get_enrollments()
+        changes = [
+            (name, enrollment)
+            for name, request in requests.items()
+            if (enrollment := _plan_enrollment(name, current.get(name), request))
+        ]
+        for start in range(0, len(changes), MAX_BATCH_LENGTH):
+            batch = dict(changes[start : start + MAX_BATCH_LENGTH])
+            change = EnrollmentChanges(operation_id=secrets.token_hex(16), enrollments=batch)
+            await self._request_json("POST", "/v1/enrollments", int, change)
 
     async def set_suspension(self, client_id: ClientId, *, is_suspended: bool) -> None:
         """Take the bank's accounts out of the quorum, or return them. Its key stays valid.
@@ -291,6 +303,17 @@ class OperatorClient:
         report = RenewalReport(operation_id=secrets.token_hex(16), certificate=certificate.decode())
         await self._request_json("POST", "/v1/renewals", AuditRecord, report)
 
+    async def get_bank_certificates(self) -> dict[ClientId, str]:
+        """Return the latest PEM certificate of each bank whose client asks for renewals."""
+        return await self._request_json("GET", "/v1/bank-certificates", dict[ClientId, str])
+
+    async def publish_bank_certificates(self, certificates: list[str]) -> None:
+        """Have the replicas hand these PEM `certificates` to their banks, and audit them."""
+        for start in range(0, len(certificates), MAX_BATCH_LENGTH):
+            batch = certificates[start : start + MAX_BATCH_LENGTH]
+            renewals = BankRenewals(operation_id=secrets.token_hex(16), certificates=batch)
+            await self._request_json("POST", "/v1/bank-certificates", int, renewals)
+
     async def get_key_inventory(self) -> KeyInventory:
         """Return the replicas' certificates, and the banks that cannot learn a signing key."""
         return await self._request_json("GET", "/v1/key-inventory", KeyInventory)
@@ -310,14 +333,11 @@ class OperatorClient:
     async def _change_enrollment(
         self, client_id: ClientId, current: Enrollment, **fields: object
     ) -> None:
-        if msgspec.structs.replace(current, **fields) == current and current.account_count:
-            return
-        change = EnrollmentChange(
-            operation_id=secrets.token_hex(16),
-            enrollment=msgspec.structs.replace(
-                current, **fields, change_count=current.change_count + 1
-            ),
-        )
+        if enrollment := _replace_fields(current, **fields):
+            await self._put_enrollment(client_id, enrollment)
+
+    async def _put_enrollment(self, client_id: ClientId, enrollment: Enrollment) -> None:
+        change = EnrollmentChange(operation_id=secrets.token_hex(16), enrollment=enrollment)
         await self._request_json("PUT", f"/v1/enrollments/{client_id}", Enrollment, change)
 
     async def _request_bytes(self, path: str) -> bytes:
@@ -329,3 +349,31 @@ class OperatorClient:
         body = b"" if request is None else msgspec.json.encode(request)
         response = await self._transport.request(method, path, body, self._timeout)
         return decode_reply(response.body, reply_type)
+
+
+def _plan_enrollment(
+    client_id: ClientId, current: Enrollment | None, request: EnrollmentRequest
+) -> Enrollment | None:
+    """Return the enrollment that follows `current` under `request`, or None if it is unchanged."""
+    validate_name(client_id)
+    current = current or Enrollment(0, request.key_digest)
+    if current.key_digest != request.key_digest and not current.revoked:
+        raise InputError(
+            f"bank {client_id!r} is enrolled with another key. Choose another id, or revoke "
+            "the bank first to replace its key."
+        )
+    return _replace_fields(
+        current,
+        account_count=request.account_count,
+        bank_codes=current.bank_codes if request.bank_codes is None else tuple(request.bank_codes),
+        key_digest=request.key_digest,
+        revoked=False,
+        suspended=request.is_suspended or (current.suspended and not current.revoked),
+    )
+
+
+def _replace_fields(current: Enrollment, **fields: object) -> Enrollment | None:
+    """Return the successor of `current` with `fields`, or None if it is stored and has them."""
+    if msgspec.structs.replace(current, **fields) == current and current.account_count:
+        return None
+    return msgspec.structs.replace(current, **fields, change_count=current.change_count + 1)

@@ -17,6 +17,8 @@ PREVIOUS_BACKUP_FILE = "backup-previous.json"
 BACKUP_BLOB_DIRECTORY = "blobs"
 BACKUP_TOTALS_DIRECTORY = "totals"
 BACKUP_FORMAT_VERSION: Final = 3
+MAX_BATCH_LENGTH = 500
+"""Banks per request of the operator, which is one etcd transaction."""
 BACKUP_PATH = "/v1/backup"
 
 AuditAction = Literal[
@@ -58,6 +60,20 @@ class EnrollmentChange(Message, frozen=True, kw_only=True):
 
     operation_id: OperationId
     enrollment: Enrollment
+
+
+class EnrollmentChanges(Message, frozen=True, kw_only=True):
+    """Several banks' `EnrollmentChange`, of which all or none apply."""
+
+    operation_id: OperationId
+    enrollments: Annotated[dict[ClientId, Enrollment], msgspec.Meta(max_length=MAX_BATCH_LENGTH)]
+
+
+class BankRenewals(Message, frozen=True, kw_only=True):
+    """PEM certificates that the replicas hand to their banks."""
+
+    operation_id: OperationId
+    certificates: Annotated[list[str], msgspec.Meta(max_length=MAX_BATCH_LENGTH)]
 
 
 class RollbackRequest(Message, frozen=True, kw_only=True):

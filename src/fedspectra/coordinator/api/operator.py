@@ -4,6 +4,8 @@ import dataclasses
 import logging
 import textwrap
 import time
+from collections.abc import Mapping
+from datetime import UTC, datetime
 from functools import partial
 
 import msgspec
@@ -12,19 +14,20 @@ from cryptography import x509
 from fedspectra.coordinator import audit
 from fedspectra.coordinator.amendments import publish_amendment
 from fedspectra.coordinator.api.context import ApiContext, RouteTable
+from fedspectra.coordinator.certificates import read_bank_certificates, store_bank_certificates
 from fedspectra.coordinator.enrollment import (
     check_change_order,
     describe_change,
     find_revoked_keys,
-    validate_enrollment,
+    validate_enrollments,
 )
 from fedspectra.coordinator.http.messages import Request, Response, create_json_response
 from fedspectra.coordinator.kit_revocations import OBSERVER_REVOCATION_DETAIL
 from fedspectra.coordinator.rounds.deferral import check_round_change
 from fedspectra.coordinator.storage.checkpoint import create_restore_point
 from fedspectra.pki.authority import read_authority_digest
-from fedspectra.pki.identity import get_identity
-from fedspectra.protocol.base import compute_digest
+from fedspectra.pki.identity import Identity, get_identity
+from fedspectra.protocol.base import ClientId, compute_digest
 from fedspectra.protocol.errors import InputError
 from fedspectra.protocol.kit import Enrollment, validate_name
 from fedspectra.protocol.limits import MAX_MODEL_BYTES
@@ -33,7 +36,9 @@ from fedspectra.protocol.operator import (
     AuditAction,
     AuditRecord,
     Backup,
+    BankRenewals,
     EnrollmentChange,
+    EnrollmentChanges,
     PolicyChange,
     RenewalReport,
     RollbackRequest,
@@ -58,31 +63,52 @@ async def get_enrollments(context: ApiContext, request: Request) -> Response:
 
 @ROUTES.add_route("PUT", "/v1/enrollments/(?P<client_id>[^/]+)", "operator")
 async def put_enrollment(context: ApiContext, request: Request) -> Response:
-    replica, client_id = context.replica, request.path_parameters["client_id"]
     change = decode_message(await request.read_body(), EnrollmentChange)
-    new = change.enrollment
+    changes = {request.path_parameters["client_id"]: change.enrollment}
+    await _change_enrollments(context, request, change.operation_id, changes)
+    return create_json_response(change.enrollment)
+
+
+@ROUTES.add_route("POST", "/v1/enrollments", "operator")
+async def post_enrollments(context: ApiContext, request: Request) -> Response:
+    change = decode_message(await request.read_body(), EnrollmentChanges)
+    await _change_enrollments(context, request, change.operation_id, change.enrollments)
+    return create_json_response(len(change.enrollments))
+
+
+async def _change_enrollments(
+    context: ApiContext, request: Request, operation_id: str, changes: dict[ClientId, Enrollment]
+) -> None:
+    replica = context.replica
     gateway, verify_member = replica.member.gateway, replica.metadata.write_barrier
-    if await audit.find_operation(gateway, change.operation_id, verify_member) is not None:
-        return create_json_response(new)
+    if await audit.find_operation(gateway, operation_id, verify_member) is not None:
+        return
     revoked_keys = find_revoked_keys(await audit.read_audit_log(gateway))
 
-    def apply_change(current: Enrollment | None) -> Enrollment:
-        if current != new:
-            check_change_order(client_id, current, new)
-            validate_enrollment(client_id, new, replica.state.enrollments, revoked_keys)
-        if current and current.account_count != new.account_count:
+    def check_changes(current: Mapping[ClientId, Enrollment]) -> dict[ClientId, Enrollment]:
+        pending = {name: new for name, new in changes.items() if current.get(name) != new}
+        for name, new in pending.items():
+            check_change_order(name, current.get(name), new)
+        validate_enrollments(pending, current, revoked_keys)
+        if resized := {
+            name: new
+            for name, new in pending.items()
+            if name in current and current[name].account_count != new.account_count
+        }:
             state, rules = replica.state, replica.chain.latest.policy.rounds
-            changed = dataclasses.replace(state, enrollments={**state.enrollments, client_id: new})
+            changed = dataclasses.replace(state, enrollments={**state.enrollments, **resized})
             check_round_change(state, rules, changed, rules)
-        return new
+        return pending
 
     await replica.metadata.write_barrier()
-    action, detail = describe_change(replica.state.enrollments.get(client_id), new)
-    record = create_audit_record(request, action, client_id, detail)
-    entry = audit.create_audit_entry(change.operation_id, [record])
-    await replica.metadata.change_enrollment(client_id, apply_change, [entry])
-    _log_record(record)
-    return create_json_response(new)
+    records = []
+    for name, new in changes.items():
+        action, detail = describe_change(replica.state.enrollments.get(name), new)
+        records.append(create_audit_record(request, action, name, detail))
+    entry = audit.create_audit_entry(operation_id, records)
+    await replica.metadata.change_enrollments(check_changes, [entry])
+    for record in records:
+        _log_record(record)
 
 
 @ROUTES.add_route("POST", "/v1/rollbacks", "operator")
@@ -122,17 +148,49 @@ async def put_policy(context: ApiContext, request: Request) -> Response:
 @ROUTES.add_route("POST", "/v1/renewals", "operator")
 async def post_renewal(context: ApiContext, request: Request) -> Response:
     report = decode_message(await request.read_body(), RenewalReport)
-    try:
-        certificate = x509.load_pem_x509_certificate(report.certificate.encode())
-        identity = get_identity(certificate)
-    except ValueError as error:
-        raise InputError(f"the field certificate is not a kit's certificate: {error}") from error
-    detail = f"{identity.role} certificate valid until {certificate.not_valid_after_utc:%Y-%m-%d}"
-    record = create_audit_record(request, "renew", identity.name, detail)
-    gateway = context.replica.member.gateway
-    await audit.record_operation(gateway, report.operation_id, record)
+    record = _describe_renewal(request, _parse_certificate(report.certificate))
+    await audit.record_operation(context.replica.member.gateway, report.operation_id, record)
     _log_record(record)
     return create_json_response(record)
+
+
+@ROUTES.add_route("GET", "/v1/bank-certificates", "operator")
+async def get_bank_certificates(context: ApiContext, request: Request) -> Response:
+    """Return the latest PEM certificate of each enrolled key whose client has asked for one."""
+    replica = context.replica
+    await replica.metadata.write_barrier()
+    stored = await read_bank_certificates(replica.member.gateway)
+    return create_json_response(
+        {
+            name: stored[each.key_digest].decode()
+            for name, each in replica.state.enrollments.items()
+            if each.key_digest in stored and not each.revoked
+        }
+    )
+
+
+@ROUTES.add_route("POST", "/v1/bank-certificates", "operator")
+async def post_bank_certificates(context: ApiContext, request: Request) -> Response:
+    renewals = decode_message(await request.read_body(), BankRenewals)
+    identities = [*map(_parse_certificate, renewals.certificates)]
+    records = [_describe_renewal(request, each) for each in identities]
+    gateway = context.replica.member.gateway
+    await store_bank_certificates(gateway, identities)
+    await audit.record_operation(gateway, renewals.operation_id, *records)
+    return create_json_response(len(records))
+
+
+def _parse_certificate(pem_certificate: str) -> Identity:
+    try:
+        return get_identity(x509.load_pem_x509_certificate(pem_certificate.encode()))
+    except ValueError as error:
+        raise InputError(f"the field certificate is not a kit's certificate: {error}") from error
+
+
+def _describe_renewal(request: Request, identity: Identity) -> AuditRecord:
+    expiry = datetime.fromtimestamp(identity.expires_at, UTC)
+    detail = f"{identity.role} certificate valid until {expiry:%Y-%m-%d}"
+    return create_audit_record(request, "renew", identity.name, detail)
 
 
 @ROUTES.add_route("POST", "/v1/observers/(?P<name>[^/]+)/revocation", "operator")

@@ -270,31 +270,45 @@ class MetadataStore:
         await self._transact(basis.compare_guards("head", "incarnation"), writes, ["incarnation"])
 
     async def change_enrollment(
-        self,
-        client_id: ClientId,
-        change: Callable[[Enrollment | None], Enrollment],
-        audit_operations: Sequence[Put] = (),
-    ) -> Enrollment:
-        """Replace a client's enrollment with `change(enrollment)`, which rebases the open round.
+        self, client_id: ClientId, change: Callable[[Enrollment | None], Enrollment]
+    ) -> None:
+        """Replace a client's enrollment with the idempotent `change(enrollment)`."""
+        await self.change_enrollments(lambda current: {client_id: change(current.get(client_id))})
 
-        `change` must be idempotent: it is called again until it returns its argument.
+    async def change_enrollments(
+        self,
+        change: Callable[[Mapping[ClientId, Enrollment]], Mapping[ClientId, Enrollment]],
+        audit_operations: Sequence[Put] = (),
+    ) -> None:
+        """Store the result of `change(enrollments)` atomically, which rebases the open round.
+
+        `change` is called again until all that it returns is stored.
         """
         await self.write_barrier()
         while True:
             basis = self.view
-            current = basis.state.enrollments.get(client_id)
-            if (changed := change(current)) == current:
-                return changed
-            operations = [_put_json(_CLIENT_PREFIX + client_id, changed)]
+            state, operations = basis.state, []
             guards: list[Guard] = ["enrollment"]
+            is_resized = is_readmitted = False
+            for client_id, changed in change(state.enrollments).items():
+                if (current := state.enrollments.get(client_id)) == changed:
+                    continue
+                operations.append(_put_json(_CLIENT_PREFIX + client_id, changed))
+                is_resized |= bool(current and current.account_count != changed.account_count)
+                if current and current.revoked and not changed.revoked:
+                    is_readmitted = True
+                    if head := create_readmission_head(state, client_id):
+                        state = RoundState(head, state.enrollments)
+            if not operations:
+                return
             compare = basis.compare_guards("enrollment")
-            if current and current.account_count != changed.account_count:
+            if is_resized:
                 compare.append(basis.compare_untrained_batches())
-            if current and current.revoked and not changed.revoked:
+            if is_readmitted:
                 compare += basis.compare_guards("head")
-                if head := create_readmission_head(basis.state, client_id):
-                    operations.append(_put_json(_HEAD_KEY, head))
-                    guards.append("head")
+            if state is not basis.state:
+                operations.append(_put_json(_HEAD_KEY, state.head))
+                guards.append("head")
             await self._transact(compare, [*operations, *audit_operations], guards)
 
     async def exchange_heartbeats(self, name: str, content: bytes) -> dict[str, StoredHeartbeat]:

@@ -1,0 +1,133 @@
+"""Enrolling and renewing many banks with one command each."""
+
+import asyncio
+import shutil
+from dataclasses import replace
+from datetime import timedelta
+
+import pytest
+
+from fedspectra.client import renewal
+from fedspectra.client.config import ClientConfig
+from fedspectra.client.health import Health
+from fedspectra.client.participant import Participant
+from fedspectra.operator import OperatorClient, client
+from fedspectra.operator.applications import read_applications
+from fedspectra.operator.certificates import enroll_banks, renew_bank_certificates, write_request
+from fedspectra.pki import layout
+from fedspectra.pki.authority import Authority, encode_certificate, read_certificate
+from fedspectra.protocol.errors import FedspectraError, InputError, VerificationError
+from fedspectra.tables import BankSource
+from tests.support.coordinator.cluster import Cluster
+from tests.support.polling import wait_until
+
+NAMES = ("c", "d", "e", "f", "g")
+TABLE = "bank_id,account_count,bank_codes\nc,1,C1 C2\nd,2,\ne,3,\nf,4,\ng,5,G1\n"
+
+
+@pytest.fixture
+async def operator(tmp_path):
+    cluster = Cluster(tmp_path, {"a": 100, "b": 100}, 3, {})
+    await cluster.start_replicas(0, 1, 2)
+    async with OperatorClient(tmp_path / "operator", 60) as operator:
+        yield operator
+    await cluster.close()
+
+
+@pytest.fixture
+def read_table(tmp_path):
+    (directory := tmp_path / "requests").mkdir()
+    for name in NAMES:
+        write_request(tmp_path / "kits" / name)
+        shutil.copy(tmp_path / "kits" / name / layout.REQUEST, directory / f"{name}.pem")
+
+    def read(text):
+        (directory / "banks.csv").write_bytes(text.encode())
+        return read_applications(directory, tmp_path / "kits", is_suspended=False)
+
+    return read
+
+
+async def test_batch_with_an_error_changes_nothing_and_a_repetition_completes(
+    tmp_path, operator, read_table, monkeypatch
+):
+    monkeypatch.setattr(client, "MAX_BATCH_LENGTH", 3)
+    with pytest.raises(FedspectraError, match="'C1' of 'g' already names 'c'"):
+        await enroll_banks(operator, read_table(TABLE.replace("G1", "C1")))
+    assert [*await operator.get_enrollments()] == ["a", "b", "c", "d", "e"]
+
+    digests = await enroll_banks(operator, read_table(TABLE))
+
+    enrollments = await operator.get_enrollments()
+    assert [enrollments[name].account_count for name in NAMES] == [1, 2, 3, 4, 5]
+    assert {name: enrollments[name].key_digest for name in NAMES} == digests
+    assert enrollments["c"].bank_codes == ("C1", "C2")
+    assert tuple(record.subject for record in await operator.get_audit_log()) == NAMES
+    async with Participant(tmp_path / "kits" / "g", tmp_path / "state") as participant:
+        assert (await participant.fetch_version()).version == 0
+
+
+async def test_two_requests_with_one_key_are_refused(tmp_path, operator, read_table):
+    shutil.copy(tmp_path / "requests" / "c.pem", tmp_path / "requests" / "d.pem")
+
+    with pytest.raises(FedspectraError, match="the key of 'd' is already enrolled as 'c'"):
+        await enroll_banks(operator, read_table(TABLE))
+
+
+def test_table_may_be_saved_by_a_spreadsheet(read_table):
+    saved = "\ufeff" + TABLE.replace(",", " ; ").replace("\n", "\r\n") + ";;\r\n"
+
+    assert read_table(saved) == read_table(TABLE)
+
+
+@pytest.mark.parametrize(
+    ("text", "message"),
+    [
+        (TABLE.replace("account_count", "accounts"), "has the columns"),
+        (TABLE + "c,1,\n", "line 7 repeats the bank 'c'"),
+        (TABLE.replace("d,2", "d,2.000"), "line 3: account_count is '2.000'"),
+        (TABLE.replace("d,2", "d,2,000"), "line 3 has 4 fields"),
+        (TABLE + "h,1,\n", "h.pem is missing"),
+        (TABLE.replace("d,2,\n", ""), "lacks 1 of the requests, first d.pem"),
+        (TABLE + "../c,1,\n", "is invalid"),
+    ],
+)
+def test_invalid_table_is_refused(read_table, text, message):
+    with pytest.raises(InputError, match=message):
+        read_table(text)
+
+
+async def test_running_client_installs_its_renewed_certificate(tmp_path, operator, monkeypatch):
+    monkeypatch.setattr(renewal, "_ROUND_COUNT", 1e-4)
+    monkeypatch.setattr(renewal, "_POLL_INTERVAL", 0.01)
+    kit, authority = tmp_path / "banks" / "a", Authority.load(operator.kit_directory)
+    key = read_certificate(path := kit / layout.CERTIFICATE).public_key()
+    expiring = authority.issue_certificate(key, "bank", "a", lifetime=timedelta(days=3))
+    path.write_bytes(encode_certificate(expiring))
+    source = BankSource(accounts=tmp_path / "accounts", transfers=tmp_path / "transfers")
+    config = ClientConfig(kit_directory=kit, state_directory=tmp_path / "state", source=source)
+
+    async with (
+        Participant(kit, config.state_directory) as participant,
+        asyncio.TaskGroup() as tasks,
+    ):
+        task = tasks.create_task(renewal.follow_renewals(config, participant, Health()))
+        while not await operator.get_bank_certificates():
+            await asyncio.sleep(0.01)
+        assert await renew_bank_certificates(operator) == (1, ["b"])
+        await wait_until(lambda: read_certificate(path) != expiring)
+        task.cancel()
+
+    renewed = read_certificate(path)
+    assert renewed.not_valid_after_utc > expiring.not_valid_after_utc + timedelta(days=300)
+    assert [(each.action, each.subject) for each in await operator.get_audit_log()] == [
+        ("renew", "a")
+    ]
+    renewal.install_certificate(config, encode_certificate(expiring))
+    assert read_certificate(path) == renewed
+    with pytest.raises(VerificationError, match="another party"):
+        renewal.install_certificate(
+            replace(config, kit_directory=kit.with_name("b")), path.read_bytes()
+        )
+    await operator.revoke("a")
+    assert await renew_bank_certificates(operator) == (0, ["b"])
