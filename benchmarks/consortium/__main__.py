@@ -27,7 +27,6 @@ def parse_options() -> argparse.Namespace:
     add("--straggler-share", type=float, default=0.02, help="these train for 10 s, not 1 s")
     add("--model-kib", type=int, default=100, help="in float32; updates are float16")
     add("--no-faults", action="store_true", help="omit the failover and the restart")
-    add("--no-totals", action="store_true", help="omit the reconciliation traffic")
     add("--flood", action="store_true", help="add a bank that floods the replicas")
     add("--flower", action="store_true", help="time back-to-back rounds beside Flower instead")
     add("--data-directory", type=Path, default=tempfile.gettempdir(), help="for the replicas")
@@ -40,7 +39,6 @@ def create_workload(options: argparse.Namespace) -> Workload:
         model_bytes=options.model_kib << 10,
         round_count=options.rounds or (2 if options.quick else 5),
         round_interval=0.0,
-        has_totals=False,
     )
     if options.flower:
         return workload
@@ -50,7 +48,6 @@ def create_workload(options: argparse.Namespace) -> Workload:
         work_seconds=1.0,
         spread_seconds=options.spread,
         straggler_share=options.straggler_share,
-        has_totals=not options.no_totals,
         has_faults=not options.no_faults,
         has_flooding_client=options.flood,
     )

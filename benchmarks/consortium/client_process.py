@@ -9,13 +9,11 @@ import msgspec
 import numpy as np
 import uvloop
 
-from benchmarks.consortium.reports import create_totals
 from benchmarks.consortium.trace import TraceWriter
 from benchmarks.consortium.workload import Workload, format_client_id, get_update_scale
 from fedspectra.client.participant import Participant
 from fedspectra.protocol.model import ValidationMetrics
 from fedspectra.protocol.signature import ScoreReport
-from fedspectra.protocol.totals import ControlTotals
 from fedspectra.protocol.update import ModelVersion, Update
 from fedspectra.protocol.wire import Receipt
 from fedspectra.transport import Upload
@@ -46,7 +44,6 @@ class BankGroup:
         self._trace = TraceWriter(directory, name)
         content = (directory / "reports.json").read_bytes()
         self._reports = msgspec.json.decode(content, type=list[list[ScoreReport]])
-        self._totals: dict[tuple[int, bool], ControlTotals] = {}
 
     async def run_bank(self, index: int, barrier: asyncio.Barrier) -> None:
         """Take part in every round, once all banks have loaded their kits at `barrier`."""
@@ -61,7 +58,6 @@ class BankGroup:
                 delta={"values": self._pattern * np.float32(get_update_scale(index, base.version))},
                 report=report,
                 validation=ValidationMetrics(auprc=0.5, loss=0.1),
-                totals=self._get_totals(base, index),
             )
 
         participant = RecordingParticipant(self._directory, index, self._trace)
@@ -69,14 +65,6 @@ class BankGroup:
         await participant.run(
             produce_update, lambda each: self._trace.record_event("download", each.version, index)
         )
-
-    def _get_totals(self, base: ModelVersion, index: int) -> ControlTotals | None:
-        if not self._workload.has_totals or format_client_id(index) not in base.members:
-            return None
-        key = base.version, not base.entry or base.entry.needs_history or base.entry.needs_days
-        if key not in self._totals:
-            self._totals[key] = create_totals(base.members, *key)
-        return self._totals[key]
 
 
 async def main(directory: Path, indices: list[int]) -> None:

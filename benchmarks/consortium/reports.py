@@ -1,4 +1,4 @@
-"""What an update carries beside its tensors: a real bank's report, and control totals."""
+"""What an update carries beside its tensors: a real bank's report."""
 
 import json
 import subprocess
@@ -6,17 +6,10 @@ import sys
 import tempfile
 from pathlib import Path
 
-import numpy as np
-
 from fedspectra.operator.run_layout import RunLayout
-from fedspectra.protocol import totals
-from fedspectra.protocol.evidence import SLOT_SECONDS
 from fedspectra.protocol.signature import ScoreReport
 
 _RECORDED_BANK_COUNT = 4
-_FIRST_TIME = 20_000 * totals.DAY_SECONDS + 9 * totals.HOUR_SECONDS
-_ROWS_PER_SECOND = 0.01
-"""Of each pair of members, in each direction."""
 
 
 def record_reports(round_count: int) -> bytes:
@@ -36,23 +29,3 @@ def record_reports(round_count: int) -> bytes:
                 fields = {key: entry[key] for key in ScoreReport.__struct_fields__ if key in entry}
                 reports.setdefault(entry["client_id"], []).append(fields)
     return json.dumps([*reports.values()]).encode()
-
-
-def create_totals(members: totals.Members, step: int, has_history: bool) -> totals.ControlTotals:
-    """Return the totals of round `step` in a network in which all pairs have the same flow."""
-    now = _FIRST_TIME + step * SLOT_SECONDS
-
-    def create_series(period_seconds: int, period_count: int) -> totals.Series:
-        counts = np.full((period_count, 2, len(members)), _ROWS_PER_SECOND * period_seconds)
-        content = totals.encode_counts(counts).tobytes()
-        return totals.Series(end=now // period_seconds, counts=content)
-
-    half_hours = create_series(totals.HALF_HOUR_SECONDS, totals.HALF_HOUR_COUNT)
-    return totals.ControlTotals(
-        member_keys=np.array([*totals.compute_member_keys(members).values()], "<u4").tobytes(),
-        complete_days=now // totals.DAY_SECONDS,
-        slots=create_series(SLOT_SECONDS, totals.SLOT_COUNT),
-        late_share=0.0 if step else None,
-        half_hours=half_hours if has_history else None,
-        days=create_series(totals.DAY_SECONDS, totals.DAY_COUNT) if has_history else None,
-    )

@@ -25,7 +25,6 @@ class Workload:
     spread_seconds: float = 0.0
     """Each client sleeps for up to this much longer. 0 gives a burst."""
     straggler_share: float = 0.0
-    has_totals: bool = True
     has_faults: bool = False
     """Two more rounds follow: one loses the aggregator, and all replicas restart in the other."""
     has_flooding_client: bool = False

@@ -18,7 +18,7 @@ _STAGES = {
     "repair_extension": "client.scored_graphs.extend_repair",
     "repair_fit": "client.repairs.repair_stream",
     "repair_report": "client.repairs.Repairer._write_reports",
-    "totals": "client.updates.create_totals",
+    "reconciliation": "reconciliation.session.PeerSession.exchange_items",
     "training": "client.updates.train_update",
     "compaction": "client.scored_graphs.ScoredGraphs.compact_store",
     "epoch": "client.scoring.epochs.fit_epoch",

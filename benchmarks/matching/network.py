@@ -68,6 +68,8 @@ class MatchingNetwork:
         self.cpu_seconds: dict[str, list[float]] = defaultdict(list)
         self.findings: dict[str, Findings] = {}
         self._cursors, self._replies = defaultdict(MailboxCursor), defaultdict(list)
+        for name in [*self.keys] * 2:  # A client joins before the slowest bank has ingested.
+            self._send_request(name, [], 0)
 
     def run_round(
         self,

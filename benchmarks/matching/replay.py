@@ -46,7 +46,7 @@ def replay_matching(arguments: argparse.Namespace, consortium) -> tuple[dict, li
     bank_ids, feeds = load_feeds(consortium, Locations(arguments.cache, arguments.streams, None))
     network = MatchingNetwork(bank_ids[:: arguments.period], Parameters(**dict(arguments.set)))
     if arguments.with_detector:
-        variants = _replay_with_detector(bank_ids, feeds, network)
+        variants = _replay_with_detector(feeds, network)
     else:
         variants = {"matching alone": _replay_alone(feeds, network)}
     outcomes = {name: list(map(collect_outcomes, runs)) for name, runs in variants.items()}
@@ -82,9 +82,9 @@ def _replay_alone(feeds, network: MatchingNetwork) -> list[BankRun]:
     return [run for run, _ in banks]
 
 
-def _replay_with_detector(bank_ids, feeds, network: MatchingNetwork) -> dict[str, list[BankRun]]:
+def _replay_with_detector(feeds, network: MatchingNetwork) -> dict[str, list[BankRun]]:
     """Return the detector's runs of `feeds`, and those with only or without matching's scores."""
-    runs, alone, without = replay_consortium(feeds, bank_ids, network=network), [], []
+    runs, alone, without = replay_consortium(feeds, network), [], []
     for run in runs:
         flags = [_has_alarm(each.evidence) for each in run.contributions]
         alone.append(replace(run, flags=flags, trusts=[], incidents={}, contributions=[]))

@@ -97,7 +97,7 @@ def report_run(options: argparse.Namespace) -> None:
 
     asyncio.run(read_all_versions())
     summary = summarize_run(options.directory, options.dataset)
-    summary["recomputed_reconciliations"] = len(asyncio.run(verify_versions(options.directory)))
+    asyncio.run(verify_versions(options.directory))
     print(json.dumps(summary))
     sys.exit(bool(summary["violations"]))
 

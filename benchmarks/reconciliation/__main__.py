@@ -7,7 +7,7 @@ import argparse
 import json
 from collections import Counter, defaultdict
 
-from benchmarks.reconciliation.cost import measure_bank, measure_coordinator
+from benchmarks.reconciliation.cost import measure_counting, measure_exchange
 from benchmarks.reconciliation.scenarios import count_scenario_outcomes
 from benchmarks.reconciliation.windows import count_window_outcomes
 
@@ -19,7 +19,7 @@ def summarize_flags(outcomes: Counter) -> dict:
             outcomes[is_reconciled, is_faulty, True],
             outcomes[is_reconciled, is_faulty, True] + outcomes[is_reconciled, is_faulty, False],
         ]
-        for is_reconciled, suffix in ((False, "_without_totals"), (True, ""))
+        for is_reconciled, suffix in ((False, "_without_counts"), (True, ""))
         for is_faulty, state in ((True, "faulty"), (False, "healthy"))
     }
 
@@ -30,9 +30,10 @@ def main() -> None:
     parser.add_argument("--quick", action="store_true")
     arguments, result = parser.parse_args(), {}
     if "cost" in arguments.parts:
-        for bank_count in (50,) if arguments.quick else (400, 1000):
-            result[f"{bank_count}_banks"] = measure_coordinator(bank_count, 36)
-        result["bank"] = measure_bank(3_000_000 if arguments.quick else 600_000_000)
+        for is_matching in (False, True):
+            name = "hub_with_matching" if is_matching else "hub"
+            result[name] = measure_exchange(10 if arguments.quick else 400, is_matching)
+        result["counting"] = measure_counting(3_000_000 if arguments.quick else 120_000_000)
     for index, messiness in enumerate((0.0,) if arguments.quick else (0.0, 0.5, 1.0)):
         seeds = range(300 + 10 * index, 310 + 10 * index)[: 1 if arguments.quick else None]
         if "windows" in arguments.parts:

@@ -1,99 +1,47 @@
-"""The time and the bytes that reconciliation adds to a round."""
+"""The time and the traffic of reconciliation at the largest bank."""
 
-import statistics
-import tempfile
 import time
 from itertools import pairwise
-from pathlib import Path
 from types import SimpleNamespace
 
-import msgspec
 import numpy as np
+import polars as pl
 
-from fedspectra.coordinator.weighting.reconciliation import ReconciliationCache
+from benchmarks.matching import hub
+from benchmarks.matching.network import MatchingNetwork
+from benchmarks.matching.replay import START_ROUND_COUNT
 from fedspectra.graph.transfers import TransferPart, Transfers
-from fedspectra.protocol import totals
-from fedspectra.protocol.kit import Enrollment
-from fedspectra.protocol.manifest import Contribution
-from fedspectra.protocol.model import ValidationMetrics
-from fedspectra.signature.totals import build_timeline, count_totals
+from fedspectra.matching.parameters import PARAMETERS
+from fedspectra.reconciliation.counting import RowCounter
+from fedspectra.reconciliation.timeline import build_timeline
 
-FIRST_SLOT = 20_000 * 288 - 18
-"""A new day begins in the middle of the run."""
+HUB_ROW_COUNT = 20_000
 
 
-def measure_coordinator(bank_count: int, round_count: int) -> dict:
-    """Run the weighting process's steps on healthy banks whose sizes differ by a factor of 40."""
-    rng = np.random.default_rng(0)
-    enrollments = {f"bank-{index:04}": Enrollment(1, "") for index in range(bank_count)}
-    keys = totals.compute_member_keys(totals.list_members(enrollments))
-    sizes = rng.lognormal(9, 0.9, bank_count).clip(2_000, 75_000) / 2
-    rates = np.outer(sizes, sizes) / sizes.sum()
-
-    def draw_period(slot_count: int) -> np.ndarray:
-        debits = rng.poisson(rates * slot_count)
-        return totals.encode_counts(np.stack([debits, rng.binomial(debits, 0.98).T], axis=1))
-
-    def create_series(periods: list[np.ndarray], bank: int, end: int) -> totals.Series | None:
-        content = b"".join(period[bank].tobytes() for period in periods)
-        return totals.Series(end=end, counts=content) if periods else None
-
-    slots = [draw_period(1) for _ in range(totals.SLOT_COUNT)]
-    half_hours = [draw_period(6) for _ in range(totals.HALF_HOUR_COUNT)]
-    days = [draw_period(288) for _ in range(totals.DAY_COUNT)]
-    contributions = [_create_contribution(client_id) for client_id in keys]
-    contributors = [
-        SimpleNamespace(client_id=client_id, flagged=False, incidents=()) for client_id in keys
-    ]
-    rounds, names = [], ()
-    with tempfile.TemporaryDirectory() as directory:
-        cache = ReconciliationCache(Path(directory))
-        for end in range(FIRST_SLOT, FIRST_SLOT + round_count):
-            sent = {
-                client_id: totals.ControlTotals(
-                    member_keys=np.array([*keys.values()], "<u4").tobytes(),
-                    complete_days=end // 288,
-                    slots=create_series(slots, bank, end),
-                    late_share=0.0,
-                    half_hours=create_series(half_hours, bank, end // 6),
-                    days=create_series(days * bool(half_hours or end % 288 == 0), bank, end // 288),
-                )
-                for bank, client_id in enumerate(keys)
-            }
-            times = [time.perf_counter()]
-            cache.start_round(names)
-            scored = cache.add_scores(contributions, sent)
-            times.append(time.perf_counter())
-            files = cache.encode_round(end - FIRST_SLOT + 1, contributors, enrollments)
-            times.append(time.perf_counter())
-            cache.finish_round()
-            times.append(time.perf_counter())
-            names = files.head.record_names
-            size = Path(directory, names[-1]).write_bytes(files.contents[names[-1]])
-            rounds.append((*np.diff(times).tolist(), times[-1] - times[0], size / 1e6))
-            slots, half_hours = [*slots[1:], draw_period(1)], []
-        assert all(each.evidence["reconciliation"].intervals[0].scores for each in scored)
-        started_at = time.perf_counter()
-        assert not ReconciliationCache(Path(directory)).start_round(names)
-        takeover_seconds = time.perf_counter() - started_at
-    columns = ("scoring_seconds", "encoding_seconds", "advancing_seconds", "seconds", "stored_mb")
+def measure_exchange(bank_count: int, is_matching: bool) -> dict:
+    """Measure a bank that has rows with every other in every round, and is a reference of each."""
+    rows = {peer: hub.create_rows(peer, HUB_ROW_COUNT / 400) for peer in range(1, bank_count)}
+    series = {f"peer{peer}": hub.create_series(peer, each) for peer, each in rows.items()}
+    series["hub"] = hub.create_series(0, pl.concat(rows.values()).sort("step"))
+    network, timelines = MatchingNetwork(series, PARAMETERS if is_matching else None), {}
+    for step in range(hub.STEP_COUNT + 1):
+        graphs = {name: each.get_snapshot(step) for name, each in series.items()}
+        timelines = {key: build_timeline(each, timelines.get(key)) for key, each in graphs.items()}
+        evidence = network.run_round(step, graphs, {}, timelines=timelines)["hub"]
+    scores = evidence["reconciliation"].intervals[0].scores.values()
+    assert not any(score.deviation for score in scores), f"the healthy hub has the scores {scores}"
+    sizes, seconds = network.request_bytes["hub"], network.cpu_seconds["hub"]
     return {
-        "bytes_per_member": round(len(msgspec.msgpack.encode(sent["bank-0000"])) / bank_count, 2),
-        **{
-            name: {
-                "median": round(statistics.median(values[1:]), 3),
-                "max": round(max(values[1:]), 3),
-                "with_history": round(values[0], 3),
-            }
-            for name, values in zip(columns, zip(*rounds, strict=True), strict=True)
-        },
-        "takeover": {"replayed_rounds": len(names), "seconds": round(takeover_seconds, 2)},
+        "start_bytes": sum(sizes[:START_ROUND_COUNT]),
+        "start_cpu_seconds": round(sum(seconds[:START_ROUND_COUNT]), 2),
+        "max_round_bytes": max(sizes[START_ROUND_COUNT:]),
+        "max_round_cpu_seconds": round(max(seconds[START_ROUND_COUNT:]), 3),
     }
 
 
-def measure_bank(row_count: int, member_count: int = 1000) -> dict:
-    """Count 28 days of `row_count` rows. Only the four columns that totals read are allocated."""
-    rng, end_time = np.random.default_rng(0), FIRST_SLOT * 300.0
+def measure_counting(row_count: int, member_count: int = 10_000) -> dict:
+    """Count 28 days of `row_count` rows. Only the four columns that are read are allocated."""
+    rng, end_time = np.random.default_rng(0), 20_000 * 86_400.0
     codes = [f"B{index}" for index in range(member_count)]
     others, is_debit = rng.integers(member_count, size=10**6), rng.random(10**6) < 0.5
     columns = {
@@ -107,7 +55,8 @@ def measure_bank(row_count: int, member_count: int = 1000) -> dict:
     graph = SimpleNamespace(
         transfer_parts=parts[:-1],
         new_row_start=parts[-1].start,
-        bank_codes=codes,
+        snapshot=1,
+        snapshot_row_count=parts[-1].start,
         time_kind="instant",
         has_column=columns.__contains__,
         slice_transfers=lambda start, stop, names: Transfers(
@@ -117,30 +66,11 @@ def measure_bank(row_count: int, member_count: int = 1000) -> dict:
             **{name: columns[name][start:stop] for name in names},
         ),
     )
-    members, timeline, seconds = {code: (code,) for code in codes}, None, {}
-    for name, with_history in (("after_start", False), ("round", False), ("with_history", True)):
+    counter, timeline, seconds = RowCounter(), None, {}
+    for name in ("after_start", "round"):
         started_at = time.perf_counter()
         timeline = build_timeline(graph, timeline)
-        count_totals(
-            graph, timeline, "B0", members, with_days=with_history, with_half_hours=with_history
-        )
+        counter.count_rows(graph, timeline, [None, *codes[1:]])
         seconds[name] = round(time.perf_counter() - started_at, 3)
-        graph.transfer_parts = parts
+        graph.transfer_parts, graph.snapshot_row_count = parts, row_count
     return {"row_count": row_count, "seconds": seconds}
-
-
-def _create_contribution(client_id: str) -> Contribution:
-    return Contribution(
-        client_id=client_id,
-        update_id="",
-        update_digest="",
-        base_version=0,
-        graph_version="",
-        account_count=1,
-        snapshot=1,
-        snapshot_id="",
-        scores={},
-        repaired_scores=None,
-        update_norm=1.0,
-        validation=ValidationMetrics(),
-    )

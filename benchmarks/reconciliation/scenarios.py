@@ -7,9 +7,12 @@ from dataclasses import replace
 import numpy as np
 import polars as pl
 
+from benchmarks.matching.network import MatchingNetwork
+from benchmarks.stream_detection.evaluation import _remove_scores
 from benchmarks.stream_detection.feeds import Feed
-from benchmarks.stream_detection.replay import decide_consortium, report_feed
+from benchmarks.stream_detection.replay import decide_consortium, replay_consortium
 from benchmarks.stream_detection.scenarios import generate_feeds
+from fedspectra.detection.reconciliation.statistics import RECONCILIATION_STATISTICS
 from fedspectra.protocol.evidence import SLOT_SECONDS
 from fedspectra.protocol.policy import WeightingPolicy
 from fedspectra.simulation.generation.settings import OPTIONAL_COLUMNS
@@ -26,19 +29,19 @@ def count_scenario_outcomes(seed: int, messiness: float, min_account_count: int)
         seed, BANK_COUNT, STEP_COUNT, messiness=messiness, columns=OPTIONAL_COLUMNS, **settings
     )
     feeds = sorted(map(_remove_hints, generated), key=lambda feed: -len(feed.transfers))
-    bank_ids = [feed.bank_id for feed in feeds]
-    healthy, outcomes = [report_feed(feed, bank_ids) for feed in feeds], Counter()
+    outcomes, names = Counter(), {each.name for each in RECONCILIATION_STATISTICS}
     for name, is_fault, changed, member_indices in _iter_scenarios(feeds):
-        runs = [
-            report_feed(replace(feeds[index], transfers=changed[index]), bank_ids)
-            if index in changed
-            else healthy[index]
+        members = [
+            replace(feeds[index], transfers=changed.get(index, feeds[index].transfers))
             for index in member_indices
         ]
-        for is_reconciled in (False, True):
-            decided = [replace(run, contributions=[*run.contributions]) for run in runs]
-            member_ids = [run.bank_id for run in runs] * is_reconciled
-            decide_consortium(decided, WeightingPolicy(), member_ids)
+        runs = replay_consortium(members, MatchingNetwork((each.bank_id for each in members), None))
+        without = [
+            replace(run, contributions=[_remove_scores(each, names) for each in run.contributions])
+            for run in runs
+        ]
+        decide_consortium(without, WeightingPolicy())
+        for is_reconciled, decided in ((False, without), (True, runs)):
             for index, run in zip(member_indices, decided, strict=True):
                 outcomes[name, is_reconciled, is_fault and index in changed, any(run.flags)] += 1
     return outcomes

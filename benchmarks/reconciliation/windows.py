@@ -2,16 +2,16 @@
 
 from collections import Counter
 
-from benchmarks.stream_detection.replay import list_members
-from fedspectra.detection.reconciliation.reconciler import Reconciler, RoundInput
-from fedspectra.detection.reconciliation.reports import BankTotals
+from msgspec.structs import replace
+
+from benchmarks.matching.network import MatchingNetwork
 from fedspectra.graph.build import build_graph
+from fedspectra.graph.version import Graph
 from fedspectra.protocol.manifest import Contribution
 from fedspectra.protocol.model import ModelSpec, ValidationMetrics
 from fedspectra.protocol.policy import Policy
-from fedspectra.protocol.totals import compute_member_keys
+from fedspectra.reconciliation.timeline import build_timeline
 from fedspectra.signature import compute_signature
-from fedspectra.signature.totals import build_timeline, count_totals
 from fedspectra.simulation.fault_schedule import FaultSettings
 from fedspectra.simulation.generation import generate_consortium
 from fedspectra.simulation.generation.settings import OPTIONAL_COLUMNS, GenerationSettings
@@ -32,34 +32,30 @@ def count_window_outcomes(seed: int, messiness: float, bank_count: int) -> Count
         faults=FaultSettings(corrupted_share=0.1),
     )
     banks = list(generate_consortium(settings))
-    members = list_members([bank.bank_id for bank in banks])
-    reports = [
-        [_report_snapshot(bank, index, members) for bank in banks]
-        for index in range(settings.snapshot_count)
-    ]
+    ids = [bank.bank_id for bank in banks]
+    networks = {False: MatchingNetwork((), None), True: MatchingNetwork(ids, None)}
+    states, entries = dict.fromkeys(networks, create_initial_state()), {False: {}, True: {}}
     outcomes = Counter()
-    for is_reconciled in (False, True):
-        reconciler, state, version = Reconciler(), create_initial_state(), 0
-        for index, snapshot_reports in enumerate(reports):
-            totals = {each.client_id: sent for each, sent in snapshot_reports if is_reconciled}
-            for _ in range(ROUNDS_PER_SNAPSHOT):
-                scored = reconciler.add_scores([each for each, _ in snapshot_reports], totals)
-                result = weigh_round(scored, state, POLICY, version)
-                state, version = result.state, version + 1
-                flags = {each.client_id: each.flagged for each in result.contributors}
-                reconciler.finish_round(
-                    RoundInput(totals=totals, member_keys=compute_member_keys(members), flags=flags)
-                )
+    for index in range(settings.snapshot_count):
+        reports, graphs = zip(*(_report_snapshot(bank, index) for bank in banks), strict=True)
+        graphs = dict(zip(ids, graphs, strict=True))
+        timelines = {name: build_timeline(graph) for name, graph in graphs.items()}
+        for key, network in networks.items():
+            for version in range(index * ROUNDS_PER_SNAPSHOT, (index + 1) * ROUNDS_PER_SNAPSHOT):
+                evidence = network.run_round(version, graphs, entries[key], timelines=timelines)
+                scored = [replace(i, evidence=evidence.get(i.client_id, {})) for i in reports]
+                result = weigh_round(scored, states[key], POLICY, version)
+                states[key] = result.state
+                entries[key] = {each.client_id: each for each in result.contributors}
             for bank in banks:
-                outcomes[is_reconciled, bool(bank.snapshots[index].fault), flags[bank.bank_id]] += 1
+                is_flagged = entries[key][bank.bank_id].flagged
+                outcomes[key, bool(bank.snapshots[index].fault), is_flagged] += 1
     return outcomes
 
 
-def _report_snapshot(bank, index: int, members) -> tuple[Contribution, BankTotals]:
+def _report_snapshot(bank, index: int) -> tuple[Contribution, Graph]:
     graph = build_graph(bank.snapshots[index].accounts, bank.snapshots[index].transfers)
-    totals = count_totals(
-        graph, build_timeline(graph), bank.bank_id, members, with_days=True, with_half_hours=False
-    )
+    graph.snapshot = index + 1
     contribution = Contribution(
         client_id=bank.bank_id,
         update_id="",
@@ -74,4 +70,4 @@ def _report_snapshot(bank, index: int, members) -> tuple[Contribution, BankTotal
         update_norm=1.0,
         validation=ValidationMetrics(),
     )
-    return contribution, BankTotals(index + 1, totals)
+    return contribution, graph

@@ -11,13 +11,11 @@ import fedspectra.signature
 from benchmarks.stream_detection.feeds import Feed
 from fedspectra.backtest.replay import BankReplay
 from fedspectra.graph.build import build_graph
-from fedspectra.graph.version import Graph
 from fedspectra.protocol.base import compute_digest
-from fedspectra.protocol.evidence import SLOTS_PER_DAY, FeedStatus
+from fedspectra.protocol.evidence import SLOTS_PER_DAY
 from fedspectra.protocol.manifest import Contribution, Contributor
-from fedspectra.protocol.totals import ControlTotals
+from fedspectra.reconciliation.timeline import build_timeline
 from fedspectra.signature.compute import compute_signature, create_volume_origin
-from fedspectra.signature.totals import build_timeline, count_totals
 from fedspectra.system.files import write_atomically
 
 SIGNATURE_PERIOD = SLOTS_PER_DAY // 2
@@ -27,11 +25,10 @@ SIGNATURE_PERIOD = SLOTS_PER_DAY // 2
 class ReplayedBank:
     """Computes what a client submits after each step of `feed`, without training.
 
-    Args:
-        members: The bank codes of each member. Empty if this bank sends no control totals.
+    A bank that `is_reconciled` also has the `timeline` of its last `snapshot`.
     """
 
-    def __init__(self, feed: Feed, members: dict[str, tuple[str, ...]]) -> None:
+    def __init__(self, feed: Feed, is_reconciled: bool = False) -> None:
         rows = feed.transfers.drop("step")
         graph = build_graph(feed.account_ids.to_frame("account_id"), rows)
         self._replay = BankReplay(
@@ -39,46 +36,20 @@ class ReplayedBank:
         )
         self._signatures, self._stops = _load_signatures(feed), feed.list_part_stops()
         self.feed = replace(feed, account_ids=pl.Series(), transfers=pl.DataFrame(), accounts=None)
-        self._members = members
-        self._timeline = self._totals_request = self._totals = None
+        self._is_reconciled, self.timeline = is_reconciled, None
         self._signature_fields = {}
 
-    def run_step(
-        self, step: int, entry: Contributor | None
-    ) -> tuple[Contribution, ControlTotals | None]:
+    def run_step(self, step: int, entry: Contributor | None) -> Contribution:
         """Ingest the part of `step`, and return the update. `entry` is that of the last round."""
         counts = self.feed.account_counts
         contribution = self._replay.run_step(self._stops[step], entry, counts and counts[step])
         self.snapshot = self._replay.snapshot
         if scores := self._signatures.get(str(step)):
             self._signature_fields = {"scores": scores, "snapshot_id": str(step)}
-        contribution = msgspec.structs.replace(contribution, **self._signature_fields)
-        return contribution, self._count_totals(
-            self.snapshot, contribution.feed, entry
-        ) if self._members else None
-
-    def _count_totals(
-        self, snapshot: Graph, feed: FeedStatus | None, entry: Contributor | None
-    ) -> ControlTotals | None:
-        needs_history = entry is None or entry.needs_history
-        needs_days = needs_history or entry.needs_days
-        # Most steps of a small bank have no rows, and so the same totals.
-        request = snapshot.row_count, snapshot.new_row_start > 0, needs_history, needs_days
-        if request != self._totals_request:
-            self._timeline = timeline = build_timeline(snapshot, self._timeline, feed)
-            self._totals_request, self._totals = (
-                request,
-                timeline
-                and count_totals(
-                    snapshot,
-                    timeline,
-                    self.feed.bank_id,
-                    self._members,
-                    with_days=needs_days or timeline.late_share is None,
-                    with_half_hours=needs_history,
-                ),
-            )
-        return self._totals
+        # Most steps of a small bank have no rows, and so the same timeline.
+        if self._is_reconciled and (step <= 1 or self._stops[step] > self._stops[step - 1]):
+            self.timeline = build_timeline(self.snapshot, self.timeline, contribution.feed)
+        return msgspec.structs.replace(contribution, **self._signature_fields)
 
 
 def _load_signatures(feed: Feed) -> dict[str, dict[str, float]]:

@@ -57,16 +57,17 @@ def _load_runs(
     path = arguments.records and arguments.records / f"{consortium.name}.msgpack"
     if path and path.exists():
         runs = msgspec.msgpack.decode(path.read_bytes(), type=list[BankRun])
-        decide_consortium(runs, WeightingPolicy(), [run.bank_id for run in runs if any(run.totals)])
+        decide_consortium(runs, WeightingPolicy())
         return runs
     bank_ids, feeds = load_feeds(consortium, locations)
     if arguments.control_totals:
         feeds = add_source_totals(feeds, consortium, locations, arguments.control_totals)
     if arguments.declared is not None:
         feeds = (feed.declare_schedule(arguments.declared) for feed in feeds)
-    member_ids = bank_ids[::period] if period else []
-    network = MatchingNetwork(member_ids, PARAMETERS) if arguments.matching else None
-    runs = replay_consortium(feeds, member_ids, network=network)
+    parameters = PARAMETERS if arguments.matching else None
+    runs = replay_consortium(
+        feeds, MatchingNetwork(bank_ids[::period], parameters) if period else None
+    )
     if path:
         path.parent.mkdir(parents=True, exist_ok=True)
         path.write_bytes(msgspec.msgpack.encode(runs, enc_hook=lambda scalar: scalar.item()))

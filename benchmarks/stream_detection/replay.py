@@ -9,14 +9,10 @@ from benchmarks.matching.network import MatchingNetwork
 from benchmarks.stream_detection.bank import ReplayedBank
 from benchmarks.stream_detection.feeds import Feed, TrueIncident
 from fedspectra.detection.offline import decide_round
-from fedspectra.detection.reconciliation.reconciler import Reconciler, create_round_input
-from fedspectra.detection.reconciliation.reports import BankTotals
 from fedspectra.detection.state import DetectorState
-from fedspectra.protocol.bank_codes import normalize_bank_code
 from fedspectra.protocol.incident import Incident
 from fedspectra.protocol.manifest import Contribution, Contributor
 from fedspectra.protocol.policy import WeightingPolicy
-from fedspectra.protocol.totals import ControlTotals, compute_member_keys
 
 
 @dataclass
@@ -28,7 +24,6 @@ class BankRun:
     true_incidents: tuple[TrueIncident, ...]
     row_counts: list[int]
     contributions: list[Contribution] = field(default_factory=list)
-    totals: list[ControlTotals | None] = field(default_factory=list)
     flags: list[bool] = field(default_factory=list)
     trusts: list[float] = field(default_factory=list)
     incidents: dict[tuple[int, int | None], Incident] = field(default_factory=dict)
@@ -36,87 +31,60 @@ class BankRun:
 
 
 class _Coordinator:
-    """Decides the rounds of `runs`, of which `member_ids` take part in reconciliation."""
+    """Decides the rounds of `runs`."""
 
-    def __init__(
-        self, runs: Sequence[BankRun], policy: WeightingPolicy, member_ids: Iterable[str]
-    ) -> None:
-        self._runs, self._policy = runs, policy
-        self._state, self._reconciler = DetectorState(), Reconciler()
-        self._member_keys = compute_member_keys(list_members(member_ids))
+    def __init__(self, runs: Sequence[BankRun], policy: WeightingPolicy) -> None:
+        self._runs, self._policy, self._state = runs, policy, DetectorState()
         for run in runs:
             run.flags, run.trusts, run.incidents = [], [], {}
 
     def decide_round(self, step: int) -> list[Contributor]:
         """Add the decisions on the updates of `step` to the runs, and return the entries."""
-        runs = self._runs
-        contributions = [run.contributions[step] for run in runs]
-        totals = {
-            run.bank_id: BankTotals(step + 1, run.totals[step])
-            for run in runs
-            if self._member_keys and run.totals[step]
-        }
-        if totals:
-            contributions = self._reconciler.add_scores(contributions, totals)
+        contributions = [run.contributions[step] for run in self._runs]
         self._state, entries = decide_round(self._state, self._policy, step, contributions)
-        for run, contribution, entry in zip(runs, contributions, entries, strict=True):
-            run.contributions[step] = contribution
+        for run, entry in zip(self._runs, entries, strict=True):
             run.flags.append(entry.flagged)
             run.trusts.append(entry.trust)
             for incident in entry.incidents:
                 run.incidents[incident.opened_version, incident.started_at] = incident
-        if totals:
-            incidents = {entry.client_id: entry.incidents for entry in entries}
-            round_input = create_round_input(step, totals, self._member_keys, incidents)
-            self._reconciler.finish_round(round_input)
         return entries
 
 
 def replay_consortium(
-    feeds: Iterable[Feed], member_ids: Sequence[str] = (), *, network: MatchingNetwork | None = None
+    feeds: Iterable[Feed], network: MatchingNetwork | None = None
 ) -> list[BankRun]:
     """Return the decided run of each of `feeds`, which have the same number of steps.
 
-    Each bank learns of its incidents from the round before. The banks of `member_ids` take part
-    in reconciliation, and those of `network` in matching.
+    Each bank learns of its incidents from the round before. The banks of `network` take part in
+    reconciliation.
     """
-    banks, runs, members = [], [], list_members(member_ids)
+    banks, runs = [], []
     for feed in feeds:
-        banks.append(ReplayedBank(feed, members if feed.bank_id in members else {}))
+        banks.append(ReplayedBank(feed, bool(network and feed.bank_id in network.sessions)))
         row_counts = np.diff(feed.list_part_stops(), prepend=0).tolist()
         runs.append(BankRun(feed.bank_id, float(feed.start_time), feed.incidents, row_counts))
-    coordinator, entries = _Coordinator(runs, WeightingPolicy(), members), [None] * len(runs)
+    coordinator, entries = _Coordinator(runs, WeightingPolicy()), [None] * len(runs)
     for step in range(len(runs[0].row_counts)):
         for bank, run, entry in zip(banks, runs, entries, strict=True):
-            contribution, totals = bank.run_step(step, entry)
-            run.contributions.append(contribution)
-            run.totals.append(totals)
+            run.contributions.append(bank.run_step(step, entry))
         if network:
             graphs = {bank.feed.bank_id: bank.snapshot for bank in banks}
-            evidence = network.run_round(step, graphs, dict(zip(graphs, entries, strict=True)))
+            timelines = {bank.feed.bank_id: bank.timeline for bank in banks}
+            by_name = dict(zip(graphs, entries, strict=True))
+            evidence = network.run_round(step, graphs, by_name, timelines=timelines)
             for run in runs:
                 run.contributions[step].evidence.update(evidence.get(run.bank_id, {}))
         entries = coordinator.decide_round(step)
     return runs
 
 
-def report_feed(feed: Feed, member_ids: Sequence[str] = ()) -> BankRun:
+def report_feed(feed: Feed) -> BankRun:
     """Return the run of `feed` in a consortium in which no other bank reports."""
-    return replay_consortium([feed], member_ids)[0]
+    return replay_consortium([feed])[0]
 
 
-def decide_consortium(
-    runs: Sequence[BankRun], policy: WeightingPolicy, member_ids: Sequence[str] = ()
-) -> None:
-    """Replace the decisions of `runs` with those on their recorded updates, without the banks.
-
-    The totals of `member_ids` are reconciled again. Without any, recorded scores of them count.
-    """
-    coordinator = _Coordinator(runs, policy, member_ids)
+def decide_consortium(runs: Sequence[BankRun], policy: WeightingPolicy) -> None:
+    """Replace the decisions of `runs` with those on their recorded updates, without the banks."""
+    coordinator = _Coordinator(runs, policy)
     for step in range(len(runs[0].contributions)):
         coordinator.decide_round(step)
-
-
-def list_members(bank_ids: Iterable[str]) -> dict[str, tuple[str, ...]]:
-    """Return the bank codes of each of `bank_ids`, which are named by their own code."""
-    return {bank_id: (normalize_bank_code(bank_id),) for bank_id in bank_ids}

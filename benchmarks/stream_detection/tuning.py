@@ -79,7 +79,7 @@ def main() -> None:
     for path in (path for directory in arguments.records for path in directory.glob("*.msgpack")):
         for run in msgspec.msgpack.decode(path.read_bytes(), type=list[BankRun]):
             banks.append((run, list_intervals(run)))
-            run.contributions, run.totals = [], []
+            run.contributions = []
     results = {
         each.name: fit_statistic(each, banks, arguments.margin) for each in STREAM_STATISTICS
     }

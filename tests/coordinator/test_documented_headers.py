@@ -20,6 +20,5 @@ async def test_documented_user_agent_gets_the_whole_bundle(tmp_path, monkeypatch
         response = await cluster.request("a", "GET", "/v1/versions/latest/bundle")
         manifest = json.loads((await cluster.request("a", "GET", "/v1/versions/1/manifest")).body)
     notice = json.loads(response.body[int(response.headers[MODEL_LENGTH_HEADER]) :])
-    assert notice["members_digest"]
     assert notice["entry"]["incidents"]
     assert notice["entry"] == manifest["contributors"][0]

@@ -11,7 +11,6 @@ from fedspectra.protocol.base import compute_digest
 from fedspectra.protocol.errors import InputError
 from fedspectra.protocol.kit import Enrollment
 from fedspectra.protocol.limits import INACTIVITY_TIMEOUT, MAX_BANK_COUNT, MAX_MODEL_BYTES
-from fedspectra.protocol.totals import MAX_MEMBER_COUNT, list_members
 from fedspectra.protocol.wire import read_inactivity_timeout
 from tests.support.coordinator.cluster import run_cluster
 
@@ -23,10 +22,6 @@ def test_enrollment_past_the_limit_is_refused():
     validate_enrollments({"bank-00000": enrollment}, ENROLLMENTS, ())
     with pytest.raises(InputError, match="exceeds the limit of 12000 banks"):
         validate_enrollments({"another": enrollment}, ENROLLMENTS, ())
-
-
-def test_pair_state_has_the_largest_banks_only():
-    assert list(list_members(ENROLLMENTS)) == list(ENROLLMENTS)[-MAX_MEMBER_COUNT:]
 
 
 async def test_blob_of_a_large_manifest_reaches_a_majority(tmp_path):

@@ -13,7 +13,6 @@ from pathlib import Path
 
 from fedspectra.coordinator.consortium import allocate_local_addresses, create_consortium
 from fedspectra.coordinator.etcd.binary import find_etcd_binary
-from fedspectra.operator.reconciliation import verify_reconciliation
 from fedspectra.operator.verification import verify_replica
 from fedspectra.protocol.kit import ReplicaAddress, read_kit
 from fedspectra.protocol.model import ModelSpec, TrainingSpec
@@ -90,12 +89,11 @@ def write_remote_consortium(
     write_consortium(directory, settings, addresses)
 
 
-async def verify_versions(directory: Path) -> list[int]:
-    """Run the product's own audit, and return the versions whose reconciliation it recomputed."""
+async def verify_versions(directory: Path) -> None:
+    """Run the product's own audit."""
     kit_directory = directory / "kits" / "operator"
     url = ConfigurationStore(kit_directory).current.replicas[0].url
     await verify_replica(url, kit_directory)
-    return await verify_reconciliation(url, kit_directory)
 
 
 class Cluster:

@@ -14,6 +14,7 @@ import uvloop
 
 from fedspectra.client.participant import Participant
 from fedspectra.pki.keys import CertificateError
+from fedspectra.protocol.errors import unwrap_exception_group
 from fedspectra.protocol.tensors import encode_tensors
 from fedspectra.protocol.update import ModelVersion, Update
 from fedspectra.protocol.wire import RejectedError
@@ -21,11 +22,12 @@ from tests.faults.client_network import CURRENT_CLIENT, ClientNetwork
 from tests.faults.failpoints import CLIENT_STEPS, Failpoints
 from tests.faults.history import HistoryWriter, Training
 from tests.faults.processes import ControlledProcess, serve_commands
-from tests.faults.stream import add_stream_report, count_versions
+from tests.faults.stream import SyntheticWorker, add_stream_report, count_versions
 from tests.faults.workload import create_update
 
 READY_PROBABILITY = 0.6
 """That an update is ready for a proposed model, so that only some rounds have a ready quorum."""
+EVIDENCE_TIMEOUT = 1.0
 RESTART_DELAY = 0.5
 """A revoked bank stops. It is restarted, because it may be enrolled again."""
 
@@ -42,7 +44,7 @@ class Workload(msgspec.Struct, frozen=True, kw_only=True):
     stragglers: tuple[str, ...] = ()
     """Banks whose every training takes 10 times as long."""
     is_stream: bool = False
-    """Whether updates are float16, and have stream evidence and control totals."""
+    """Whether updates are float16, have stream evidence, and reconcile through the mailbox."""
 
 
 class LoadProcess(ControlledProcess):
@@ -91,21 +93,29 @@ class Load:
                 duration *= 10
             if random.random() < workload.delay_probability:
                 duration += random.uniform(0, workload.max_delay)
-            await asyncio.sleep(duration)
             step = count_versions(self._directory / "base-versions", version.version)
             update = create_update(client, step, version.parameters, random)
             if (proposal := version.policy.proposal) and random.random() < READY_PROBABILITY:
                 report = msgspec.structs.replace(update.report, ready_proposal=proposal.version)
                 update = dataclasses.replace(update, report=report)
-            return (
-                add_stream_report(update, client, version, step) if workload.is_stream else update
-            )
+            if workload.is_stream:
+                worker.start_step(update, version, step)
+            await asyncio.sleep(duration)
+            if not workload.is_stream:
+                return update
+            update = add_stream_report(update, client, version, step)
+            return await worker.add_evidence(update, EVIDENCE_TIMEOUT)
 
         kit_directory = self._directory / "kits" / "banks" / client
         state_directory = self._directory / "state" / client
         while True:
             try:
-                await Participant(kit_directory, state_directory).run(produce_update)
+                participant = Participant(kit_directory, state_directory)
+                worker = SyntheticWorker(kit_directory, state_directory)
+                with unwrap_exception_group():
+                    async with asyncio.TaskGroup() as tasks:
+                        tasks.create_task(worker.run(participant))
+                        await participant.run(produce_update)
             except RejectedError as error:
                 if error.code != "forbidden":
                     raise

@@ -102,7 +102,7 @@ async def check_run(cluster: Cluster, process_count: int) -> dict:
     await cluster.stop()
     history_directory = cluster.directory / "history"
     with ProcessPoolExecutor(process_count, get_context("spawn")) as executor:
-        violations, reconciled_versions = await asyncio.gather(
+        violations, _ = await asyncio.gather(
             asyncio.to_thread(check_history_in_parallel, history_directory, executor),
             verify_versions(cluster.directory),
         )
@@ -115,7 +115,6 @@ async def check_run(cluster: Cluster, process_count: int) -> dict:
         "rounds": len(record.versions) - 1,
         "requests": len(record.exchanges),
         "counted_updates": record.count_entries(),
-        "recomputed_reconciliations": len(reconciled_versions),
         "first_commit_time": round(commit_times[0] + time.time() - time.monotonic(), 1),
         "each_round_seconds": np.diff(commit_times).round(2).tolist(),
         "violations": len(violations),

@@ -2,13 +2,15 @@
 
 import dataclasses
 import fcntl
+import zlib
 from pathlib import Path
 from random import Random
+from types import SimpleNamespace
 
 import msgspec
 import numpy as np
 
-from fedspectra.protocol import totals
+from fedspectra.client.counterparties import CounterpartyWorker
 from fedspectra.protocol.evidence import (
     MAX_INTERVAL_COUNT,
     SLOT_SECONDS,
@@ -23,6 +25,9 @@ from fedspectra.protocol.evidence import (
 )
 from fedspectra.protocol.tensors import round_delta
 from fedspectra.protocol.update import ModelVersion, Update
+from fedspectra.reconciliation.counting import Counts, PeriodCounts
+from fedspectra.reconciliation.series import DAY_COUNT, SLOT_COUNT
+from fedspectra.reconciliation.session import PeerSession, Round
 
 FIRST_SLOT = 20_000 * SLOTS_PER_DAY
 ROWS_PER_SLOT = 50
@@ -49,7 +54,7 @@ def count_versions(directory: Path, version: int) -> int:
 
 
 def add_stream_report(update: Update, client: str, base: ModelVersion, step: int) -> Update:
-    """Return `update` in float16, with control totals and the slots since the last seen cursor."""
+    """Return `update` in float16, with the slots since the last seen cursor."""
     end = FIRST_SLOT + step
     cursor = base.entry and base.entry.cursors.get(STREAM_SOURCE)
     start = max(int(cursor.token) if cursor else 0, end - MAX_INTERVAL_COUNT)
@@ -66,10 +71,7 @@ def add_stream_report(update: Update, client: str, base: ModelVersion, step: int
             clock_offset=ClockOffset(0),
         ),
     )
-    control_totals = _create_totals(client, base, end) if client in base.members else None
-    return dataclasses.replace(
-        update, delta=round_delta(update.delta), report=report, totals=control_totals
-    )
+    return dataclasses.replace(update, delta=round_delta(update.delta), report=report)
 
 
 def _is_faulty(slot):
@@ -88,26 +90,52 @@ def _create_interval(client: str, slot: int, snapshot: int) -> Interval:
     )
 
 
-def _create_totals(client: str, base: ModelVersion, end: int) -> totals.ControlTotals:
-    member_keys = totals.compute_member_keys(base.members)
-    keys = np.array([*member_keys.values()], "<u4")
-    pair_seeds = (keys ^ member_keys[client]).astype(np.int64)
+class _SyntheticSession(PeerSession):
+    """Its counts follow from the names of a pair and from the step, which is `Round.time`."""
 
-    def create_series(width: int, period_count: int) -> totals.Series:
-        periods = np.arange(end // width - period_count, end // width)[:, None]
-        noise = (periods * pair_seeds % 65_521) ** 2 % 65_521 % 21 - 10
-        counts = (width * ROWS_PER_SLOT + width**0.5 * noise) * (pair_seeds != 0)
-        if width == 1 and client.endswith("2"):
-            counts *= 1 - DROP_RATE * _is_faulty(periods)
-        encoded = totals.encode_counts(np.stack([counts, counts], axis=1).round())
-        return totals.Series(end=end // width, counts=encoded.tobytes())
+    _counts = None
 
-    needs_history = not base.entry or base.entry.needs_history or base.entry.needs_days
-    return totals.ControlTotals(
-        member_keys=keys.tobytes(),
-        complete_days=end // SLOTS_PER_DAY,
-        slots=create_series(1, totals.SLOT_COUNT),
-        late_share=0.0,
-        half_hours=create_series(6, totals.HALF_HOUR_COUNT) if needs_history else None,
-        days=create_series(SLOTS_PER_DAY, totals.DAY_COUNT) if needs_history else None,
-    )
+    def _count_rows(self, pinned: Round) -> Counts:
+        names, end = tuple(each.name for each in self._directory.peers), FIRST_SLOT + pinned.time
+        if (counts := self._counts) and (counts.names, counts.slots.end) == (names, end):
+            return counts
+        own_seed = zlib.crc32(self._name.encode())
+        seeds = np.array([own_seed ^ zlib.crc32(each.encode()) for each in names], np.int64)
+
+        def create_periods(width: int, period_count: int) -> PeriodCounts:
+            periods = np.arange(end // width - period_count, end // width)
+            noise = (periods * seeds[:, None] % 65_521) ** 2 % 65_521 % 21 - 10
+            counts = width * ROWS_PER_SLOT + width**0.5 * noise
+            if width == 1 and self._name.endswith("2"):
+                counts *= 1 - DROP_RATE * (_is_faulty(periods) & (periods >= FIRST_SLOT))
+            values = np.stack([counts, counts], axis=1).round().astype(np.int32)
+            return PeriodCounts(end // width, values, np.ones(period_count, np.bool_))
+
+        self._counts = Counts(
+            snapshot=pinned.graph.snapshot,
+            names=names,
+            days=create_periods(SLOTS_PER_DAY, DAY_COUNT),
+            slots=create_periods(1, SLOT_COUNT),
+            late_share=0.0,
+            recount_serial=len(names),
+        )
+        return self._counts
+
+
+class SyntheticWorker(CounterpartyWorker):
+    """The real exchange through the mailbox, of synthetic counts."""
+
+    def __init__(self, kit_directory: Path, state_directory: Path) -> None:
+        async def run_step(name, function):
+            return function()
+
+        config = SimpleNamespace(
+            kit_directory=kit_directory, state_directory=state_directory, matching=False
+        )
+        super().__init__(config, SimpleNamespace(run_step=run_step))
+        self._session = _SyntheticSession(self._key)
+
+    def start_step(self, update: Update, base: ModelVersion, step: int) -> None:
+        """Start the round of `update`."""
+        graph = SimpleNamespace(version=update.graph_version, snapshot=update.report.snapshot)
+        self.start_round(Round(graph, SimpleNamespace(), step, base.entry))

@@ -135,10 +135,6 @@ def send_data_in_evidence(editor):
     editor.add_update(b'"token"', b'"account":7,"token"')
 
 
-def send_data_in_totals(editor):
-    editor.add_update(b"late_share", b"account_id")
-
-
 def publish_unsent_release(editor):
     editor.alter_entry(release="1.0")
 
@@ -222,7 +218,6 @@ def seal_with_too_few_contributors(editor):
         (publish_other_trust, "auditable_and_private", "is 0.5"),
         (send_data_in_path, "auditable_and_private", "unexpected request"),
         (send_data_in_evidence, "auditable_and_private", "unknown field `account`"),
-        (send_data_in_totals, "auditable_and_private", "unknown field `account_id`"),
         (publish_unsent_release, "quorum", "sent release None"),
         (keep_old_cursor, "exactly_once", "has the cursors {}"),
         (count_interval_twice, "exactly_once", "again"),

@@ -1,12 +1,14 @@
-"""Altered scores that the checker rejects, and those that it is known to accept."""
+"""Altered scores and mailbox traffic that the checker rejects."""
 
 import asyncio
 import contextlib
 
+import msgspec
 import pytest
 
 from tests.faults import history
 from tests.faults.checker import check_history
+from tests.faults.checker.mailbox import check_mailbox
 from tests.faults.checker.record import Record
 from tests.faults.cluster import create_policy, run_cluster
 from tests.faults.load import Workload
@@ -53,50 +55,76 @@ def test_altered_score_violates_a_promise(original, tmp_path, source):
         scores = evidence[source]["intervals"][-1]["scores"]
         scores[min(scores)][0] -= 1
 
-    assert check_altered_evidence(original, tmp_path, 2, "a", lower_score)
+    assert check_altered_evidence(original, tmp_path, 8, "a", lower_score)
+
+
+def test_drop_is_found_through_the_mailbox(original):
+    manifest = next(
+        each for each in original.record.iter_manifests() if each["version"] == DROP_VERSION
+    )
+    flagged = {each["client_id"]: each for each in manifest["contributors"] if each["flagged"]}
+    assert [*flagged] == ["bank-2"] and flagged["bank-2"]["counterparty_counts"] == [5, 5]
 
 
 @pytest.mark.parametrize(
-    ("client", "name", "score", "expected"),
+    ("client", "name", "score"),
     [
-        ("a", "missing_rows", [3.0], "its counts agree"),
-        ("a", "extra_rows", [9.0, 0.01, 0.06], "its counts agree"),
-        ("a", "missing_daily_rows", [5.0], "its daily counts agree"),
-        ("bank-2", "missing_rows", [0.0], "it lacks 25% of its rows"),
-        ("bank-2", "missing_rows", [9.0, 0.01, 0.5], "it lacks at most 3"),
-        ("bank-2", "extra_rows", [3.0], "never had more rows"),
+        ("a", "missing_rows", [3.0]),
+        ("a", "extra_rows", [9.0, 0.01, 0.06]),
+        ("a", "missing_daily_rows", [5.0]),
+        ("bank-2", "missing_rows", [9.0, 0.01, 0.5]),
+        ("bank-2", "extra_rows", [3.0]),
     ],
 )
-def test_score_that_contradicts_the_totals_is_named(
-    original, tmp_path, client, name, score, expected
-):
+def test_score_that_contradicts_the_counts_is_named(original, tmp_path, client, name, score):
     def replace_score(evidence):
         (interval,) = evidence["reconciliation"]["intervals"]
         source = "daily_reconciliation" if "daily" in name else "reconciliation"
         evidence[source] = {"intervals": [interval | {"scores": {name: score}}]}
 
     messages = check_altered_evidence(original, tmp_path, DROP_VERSION, client, replace_score)
-    assert any(expected in message for message in messages)
+    assert any("unlike its counts" in message for message in messages)
+
+
+@pytest.mark.parametrize("field", ["end_time", "start_time", "rate", "deviation"])
+def test_any_change_of_a_reconciliation_interval_is_named(original, tmp_path, field):
+    def alter_interval(evidence):
+        interval = evidence["reconciliation"]["intervals"][0]
+        if field.endswith("time"):
+            interval[field] += 3600
+        else:
+            interval["scores"]["missing_rows"][2 if field == "rate" else 0] /= 2
+
+    messages = check_altered_evidence(original, tmp_path, DROP_VERSION, "bank-2", alter_interval)
+    assert any("sent evidence" in message for message in messages)
 
 
 @pytest.mark.parametrize(
-    ("field", "expected"), [("end_time", "after its totals"), ("start_time", "wrong weight")]
+    ("client", "fields", "expected"),
+    [
+        ("a", {"counts": [1]}, "unknown field `counts`"),
+        ("a", {"items": [["b", b"rows"]]}, "neither a key nor an envelope"),
+        ("a", {"items": [["b", b"\x03" + bytes(10_000)]]}, "no ciphertexts"),
+        ("third", {}, "too"),
+        ("revoked", {}, "while it was revoked"),
+    ],
 )
-def test_altered_reconciliation_interval_is_named(original, tmp_path, field, expected):
-    def add_hour(evidence):
-        evidence["reconciliation"]["intervals"][0][field] += 3600
-
-    messages = check_altered_evidence(original, tmp_path, DROP_VERSION, "a", add_hour)
-    assert any(expected in message for message in messages)
-
-
-@pytest.mark.xfail(
-    reason="K48: the checker only bounds the reconciliation scores of a bank that lacks rows",
-    raises=AssertionError,
-    strict=True,
-)
-def test_altered_score_within_the_bounds_violates_a_promise(original, tmp_path):
-    def halve_rate(evidence):
-        evidence["reconciliation"]["intervals"][0]["scores"]["missing_rows"][2] /= 2
-
-    assert check_altered_evidence(original, tmp_path, DROP_VERSION, "bank-2", halve_rate)
+def test_wrong_mailbox_traffic_is_named(original, tmp_path, client, fields, expected):
+    record = original.record
+    exchange = next(
+        each
+        for each in reversed(record.exchanges)
+        if (each.path, each.client) == ("/v1/mailbox", "a")
+        and len(record.read_content(each.reply)) > 200
+    )
+    with contextlib.closing(history.HistoryWriter(tmp_path)) as writer:
+        for event in Editor(original, writer).events:
+            writer.write_event(event)
+        if client == "revoked":
+            writer.write_event(
+                history.EnrollmentChange("a", 0, exchange.start - 7, exchange.start - 6)
+            )
+        request = writer.write_content(msgspec.msgpack.encode(fields))
+        name = "e" if client == "third" else "a"
+        writer.write_event(msgspec.structs.replace(exchange, client=name, request=request))
+    assert any(expected in message for message in check_mailbox(Record(tmp_path)))

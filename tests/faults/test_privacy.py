@@ -1,16 +1,12 @@
 import json
 import struct
-from collections import defaultdict
 
 import numpy as np
 import polars as pl
 import pytest
-import zstandard
 
 from benchmarks.detection.generators.economy import Settings, generate_snapshots, plan_consortium
 from fedspectra.protocol.errors import InputError
-from fedspectra.protocol.tensors import get_encoded_length
-from fedspectra.protocol.wire import decode_update_suffix
 from fedspectra.tables.keys import compute_node_keys
 from tests.faults import real_banks
 from tests.faults.cluster import run_cluster
@@ -69,14 +65,14 @@ def read_disks(cluster):
     for replica in cluster.replicas:
         yield replica.log_path.read_bytes()
         for path in replica.data_directory.rglob("*"):
-            if path.parent.name == "totals":
-                yield zstandard.decompress(path.read_bytes())
-            elif path.is_file():
+            if path.is_file():
                 yield path.read_bytes().rstrip(b"\0")
 
 
 def read_traffic(record):
     yield from map(record.read_content, record.submissions)
+    requests = {each.request for each in record.exchanges if each.path == "/v1/mailbox"}
+    yield from map(record.read_content, requests)
     for exchange in record.exchanges:
         yield exchange.path.encode() + record.read_content(exchange.reply)
 
@@ -103,19 +99,13 @@ async def test_bank_data_reaches_neither_the_wire_nor_a_coordinator_disk(tmp_pat
 
     record = cluster.record
     assert find_planted_values(read_traffic(record)) == set()
-    # A bank's entry in its last version decides which series its totals have.
-    sizes_by_series = defaultdict(list)
-    for digest, submission in record.submissions.items():
-        body = record.read_content(digest)
-        totals = decode_update_suffix(body[get_encoded_length(body) :])[1]
-        assert totals.slots
-        series = bool(totals.half_hours), bool(totals.days)
-        sizes_by_series[series].append((submission.client, len(body)))
-    assert {client for client, _ in sizes_by_series[True, True]} == {"small", "large"}
-    for entries in sizes_by_series.values():
-        sizes = [size for _, size in entries]
-        # The graphs differ by a factor of 50. The scores' decimal digits differ a little.
-        assert max(sizes) - min(sizes) <= 256
+    assert {each.client for each in record.exchanges if each.path == "/v1/mailbox"} == {
+        "small",
+        "large",
+    }
+    sizes = [len(record.read_content(digest)) for digest in record.submissions]
+    # The graphs differ by a factor of 50. The scores' decimal digits differ a little.
+    assert max(sizes) - min(sizes) <= 256
 
 
 async def test_search_finds_a_value_that_a_faulty_client_leaks(tmp_path):

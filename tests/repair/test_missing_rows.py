@@ -2,7 +2,7 @@ import numpy as np
 import polars as pl
 import pytest
 
-from fedspectra.protocol.totals import Disagreement
+from fedspectra.protocol.disagreement import Disagreement
 from fedspectra.repair.missing_rows import find_missing_rows, list_disagreements
 from tests.support.repair.exports import DAY, create_graph, create_incident
 

@@ -58,4 +58,7 @@ async def test_packed_versions_and_revocations_of_release_0_3_are_kept(
         assert extended["version"] > backup["version"]
         assert extended["enrollments"] == backup["enrollments"]
         assert extended["enrollments"]["bank-0001"]["revoked"]
-        assert await verify_versions(tmp_path)
+        await verify_versions(tmp_path)
+        await cluster.wait_until(
+            "the totals are deleted", lambda: not any(first.data_directory.glob("totals/*"))
+        )

@@ -3,7 +3,7 @@
 import pytest
 
 from fedspectra.detection.incident_reports import create_reports
-from fedspectra.detection.reconciliation.reconciler import create_round_input
+from fedspectra.reconciliation.incidents import NEVER, summarize_incidents
 from tests.support.weighting.readmission import (
     WINDOW_SLOT_COUNT,
     revoke_bank,
@@ -42,7 +42,7 @@ def test_fault_that_outlasts_a_revocation_is_a_new_incident():
     send_slots(consortium, 5, True)
     revoke_bank(consortium)
     closed = send_slots(consortium, 1, False).incidents
-    assert create_round_input(consortium.version, {}, {}, {"bank": closed}).recovered_banks == ()
+    assert summarize_incidents(closed, has_slots=True).explained_days == (NEVER, NEVER)
     assert [each.is_open for each in send_slots(consortium, 5, True).incidents] == [False, True]
 
 

@@ -77,19 +77,9 @@ def verify_versions(
     else:
         import asyncio
 
-        from fedspectra.operator.reconciliation import verify_reconciliation
         from fedspectra.operator.verification import verify_replica
-        from fedspectra.protocol.kit import read_kit
 
         verifier = asyncio.run(verify_replica(target, kit, from_version))
-        can_read_totals = read_kit(kit).role == "operator"
-        if can_read_totals and (
-            versions := asyncio.run(verify_reconciliation(target, kit, from_version))
-        ):
-            print(
-                f"Recomputed the reconciliation scores of versions {versions[0]} to {versions[-1]} "
-                "from the control totals."
-            )
     print(
         f"Verified {verifier.version_count:,} versions and {verifier.weight_count:,} weights: "
         "signature, hash chain, model digests, quorum, exactly-once, flags and weights."

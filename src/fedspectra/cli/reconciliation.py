@@ -3,15 +3,12 @@
 import asyncio
 from datetime import UTC, datetime
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated
+from typing import Annotated
 
 import msgspec
 import typer
 
 from fedspectra.cli.operator import DEFAULT_TIMEOUT, JsonOption, TimeoutOption
-
-if TYPE_CHECKING:
-    from fedspectra.protocol.totals import Disagreement
 
 
 def print_disagreements(
@@ -20,25 +17,22 @@ def print_disagreements(
     timeout: TimeoutOption = DEFAULT_TIMEOUT,
 ) -> None:
     """Print the counterparties, directions and hours in which a flagged bank's counts disagree."""
-    from fedspectra.client.downloads import VersionClient
-    from fedspectra.transport import Transport
+    from fedspectra.client.disagreements import fetch_disagreements
 
-    async def fetch_disagreements() -> tuple["Disagreement", ...]:
-        transport = Transport(kit_directory)
-        try:
-            return await VersionClient(transport).fetch_disagreements(timeout)
-        finally:
-            await transport.close()
-
-    disagreements = asyncio.run(fetch_disagreements())
+    disagreements = asyncio.run(fetch_disagreements(kit_directory, timeout))
     if as_json:
-        print(msgspec.json.encode(disagreements).decode())
+        print(msgspec.json.encode(disagreements or ()).decode())
         return
-    for each in disagreements:
+    for each in disagreements or ():
         start, end = (
             datetime.fromtimestamp(time, UTC) for time in (each.start_time, each.end_time)
         )
         rows = "debits to" if each.direction == "debit" else "credits from"
         print(f"{start:%F %R} to {end:%F %R}  {each.kind} {rows} {each.counterparty}")
-    if not disagreements:
+    if disagreements is None:
+        print(
+            "The replicas have no list from this bank. A client that maps src_bank and dst_bank "
+            "sends it in its next round."
+        )
+    elif not disagreements:
         print("No disagreements. They are listed only while the bank is flagged.")

@@ -13,9 +13,9 @@ import msgspec
 
 from fedspectra.client.config import ClientConfig
 from fedspectra.client.correction import CorrectionFitter
+from fedspectra.client.counterparties import CounterpartyWorker
 from fedspectra.client.feed import FeedObserver
 from fedspectra.client.health import Health
-from fedspectra.client.matching import MatchingWorker
 from fedspectra.client.metrics import ClientMetrics
 from fedspectra.client.model_cache import load_model_version, save_model_version
 from fedspectra.client.notifier import Notifier
@@ -44,6 +44,7 @@ from fedspectra.protocol.errors import (
 from fedspectra.protocol.kit import read_kit
 from fedspectra.protocol.manifest import Contributor
 from fedspectra.protocol.update import ModelVersion, Update
+from fedspectra.reconciliation.session import Round
 from fedspectra.system.allocator import share_malloc_arena
 from fedspectra.system.event_loop import run_event_loop
 from fedspectra.system.locks import try_lock_state
@@ -73,7 +74,7 @@ class Client:
     poll_interval: float | None = 5.0
     """Seconds between two checks of the input files. None checks them only once per round."""
     matching_timeout: float | None = 1.0
-    """Seconds that a trained update waits for matching and control totals. None is no limit."""
+    """Seconds that a trained update waits for each comparison of its rows. None is no limit."""
 
     def __init__(self, config: ClientConfig, *, is_standby: bool = False) -> None:
         """A standby sends updates only while the bank's other client sends none."""
@@ -94,9 +95,7 @@ class Client:
         self._has_checked_input = False
         self._ingested_source = config.source
         self._source_totals = SourceTotalsWorker(config.feed.allowed_lateness, self._steps)
-        self._matching: MatchingWorker | None = None
-        if config.matching:
-            self._matching = MatchingWorker(config, self._steps)
+        self._counterparties = CounterpartyWorker(config, self._steps)
 
     @cached_property
     def graphs(self) -> ScoredGraphs:
@@ -169,9 +168,8 @@ class Client:
                     if self.config.webhook_url:
                         run_notifier = partial(self._notifier.run, self.config.webhook_url)
                         tasks.create_task(self._steps.run_loop("notifying", run_notifier))
-                    if self._matching:
-                        run_mailbox = partial(self._matching.run, participant)
-                        tasks.create_task(self._steps.run_loop("mailbox", run_mailbox))
+                    run_mailbox = partial(self._counterparties.run, participant)
+                    tasks.create_task(self._steps.run_loop("mailbox", run_mailbox))
                     await participant.run(self.produce_update, self.observe_version)
 
     async def _wait_for_state(self, stack: ExitStack) -> None:
@@ -220,8 +218,9 @@ class Client:
         # Before the first ingest has ended, the deliveries of a downtime may still be unread.
         observed_at = self.read_clock() if self._has_checked_input else None
         pinned = self.graphs.pin_current()
-        if self._matching:
-            self._matching.start_round(pinned.graph, self.read_clock(), self._entry)
+        self._counterparties.start_round(
+            Round(pinned.graph, pinned.derived.timeline, self.read_clock(), self._entry)
+        )
         self._source_totals.start_round(
             self._ingested_source, pinned.graph, self.read_clock(), self._entry
         )
@@ -243,8 +242,7 @@ class Client:
             holds_version=self.health.hold is not None,
         )
         update = replace(update, report=report)
-        if self._matching:
-            update = await self._matching.add_evidence(update, self.matching_timeout)
+        update = await self._counterparties.add_evidence(update, self.matching_timeout)
         update = await self._source_totals.add_evidence(update, self.matching_timeout)
         self._steps.start_step("compaction", self.graphs.compact_store)
         report = self._snapshot_names.export_report(update.report, pinned.graph)
@@ -344,7 +342,10 @@ class Client:
             if current := self.graphs.current:
                 self._correction_fitter.update_correction(current, decided)
 
-        repair = partial(repair_graph, replace(model_version, entry=self._entry))
+        disagreements = self._counterparties.disagreements
+        repair = partial(
+            repair_graph, replace(model_version, entry=self._entry, disagreements=disagreements)
+        )
         self._steps.start_step("repair", repair, after="ingest")
 
     def _log_decision(self, version: int, entry: Contributor) -> None:

@@ -12,6 +12,7 @@ from typing import NoReturn
 import msgspec
 
 from fedspectra.client.config import ClientConfig
+from fedspectra.client.disagreements import encrypt_disagreements
 from fedspectra.client.participant import Participant
 from fedspectra.client.steps import StepRunner
 from fedspectra.matching.keys import BankKey
@@ -134,9 +135,7 @@ class CounterpartyWorker:
                 batch.append(remaining.popleft())
                 byte_count += batch[-1].byte_count
             if self._noted != (self._cursor.mailbox_id, disagreements):
-                note = self._key.derive_note_key().encrypt_envelope(
-                    msgspec.msgpack.encode(disagreements)
-                )
+                note = encrypt_disagreements(self._key, disagreements)
             request = MailboxRequest(cursor=self._cursor, items=batch, note=note)
             try:
                 reply = await participant.post_to_mailbox(request)

@@ -10,10 +10,10 @@ from fedspectra.graph.version import Graph
 from fedspectra.learning.examples import Examples, ExampleSettings
 from fedspectra.protocol.evidence import STREAM_SOURCE
 from fedspectra.protocol.update import ModelVersion
+from fedspectra.reconciliation.timeline import Timeline, build_timeline
 from fedspectra.signature.feed.schedule import NO_OBSERVATION
 from fedspectra.signature.stream.report import StreamReport
 from fedspectra.signature.stream.store import StreamStore
-from fedspectra.signature.totals import Timeline, build_timeline
 
 
 @dataclass(frozen=True, kw_only=True)

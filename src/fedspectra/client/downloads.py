@@ -8,12 +8,10 @@ from pathlib import Path
 import msgspec
 
 from fedspectra.client.known_header import load_known_header, save_known_header
-from fedspectra.detection.reconciliation.statistics import RECONCILIATION_SOURCES
 from fedspectra.protocol.base import Digest, compute_digest
 from fedspectra.protocol.errors import VerificationError
 from fedspectra.protocol.policy import Policy
 from fedspectra.protocol.tensors import decode_tensors
-from fedspectra.protocol.totals import Disagreement, Members
 from fedspectra.protocol.update import ModelVersion
 from fedspectra.protocol.wire import (
     ADMISSION_HEADER,
@@ -70,7 +68,6 @@ class VersionClient:
         self._state_directory: Path | None = None
         self._save_lock = asyncio.Lock()
         self._policies: dict[Digest, Policy] = {}
-        self._members: tuple[Digest | None, Members] = None, {}
 
     async def open_state(self, state_directory: Path, base_header: SignedHeader | None) -> None:
         """Continue from the header in `state_directory`, and save each later one there.
@@ -172,20 +169,11 @@ class VersionClient:
             content = (await self.request("GET", path, timeout=timeout)).body
             _check_digest(content, header.policy_digest, f"the policy of version {header.version}")
             self._policies[header.policy_digest] = decode_reply(content, Policy)
-        is_reconciled_and_flagged = (
-            (entry := notice.entry)
-            and entry.flagged
-            and any(source in entry.cursors for source in RECONCILIATION_SOURCES)
-        )
         model_version = ModelVersion(
             version=header.version,
             policy=self._policies[header.policy_digest],
             parameters=decode_tensors(model),
             entry=notice.entry,
-            members=await self._fetch_members(notice.members_digest, timeout),
-            disagreements=await self.fetch_disagreements(timeout)
-            if is_reconciled_and_flagged
-            else (),
         )
         return Download(
             known,
@@ -194,29 +182,6 @@ class VersionClient:
             needs_admission=ADMISSION_HEADER in response.headers,
             has_duplicate_client=DUPLICATE_HEADER in response.headers,
         )
-
-    async def fetch_disagreements(self, timeout: float | None) -> tuple[Disagreement, ...]:
-        """Return where this bank's counts differ from its counterparties', if it is flagged."""
-        content = await self._fetch_optional("/v1/disagreements", timeout)
-        return decode_reply(content or b"[]", tuple[Disagreement, ...])
-
-    async def _fetch_members(self, digest: Digest | None, timeout: float | None) -> Members:
-        """Return the member list with `digest`. A replica of the previous release has none."""
-        if digest and digest != self._members[0]:
-            content = await self._fetch_optional("/v1/members", timeout) or b"{}"
-            self._members = (
-                compute_digest(content),
-                decode_reply(content, dict[str, tuple[str, ...]]),
-            )
-        return self._members[1]
-
-    async def _fetch_optional(self, path: str, timeout: float | None) -> bytes | None:
-        try:
-            return (await self.request("GET", path, timeout=timeout)).body
-        except RejectedError as error:
-            if error.code != "not_found":
-                raise
-            return None
 
     async def _advance_known_version(
         self, known: KnownVersion | None, received: KnownVersion, timeout: float | None = None

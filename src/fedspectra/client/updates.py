@@ -7,7 +7,6 @@ from msgspec.structs import replace
 
 from fedspectra.client.examples import exclude_incidents
 from fedspectra.client.scored_graphs import ScoredGraph
-from fedspectra.client.totals import create_totals
 from fedspectra.learning import TrainingResult, train_update
 from fedspectra.protocol.base import ClientId
 from fedspectra.protocol.evidence import STREAM_SOURCE
@@ -54,12 +53,9 @@ def create_update(
         # That baseline is defined on all nodes, although hubs make it reveal their degree.
         score = float(f"{compute_degree_laplacian(pinned.graph, includes_hubs=True):.3g}")
         report = replace(report, scores=report.scores | {"degree_laplacian": score})
-    totals = create_totals(pinned, model_version, client_id)
     delta = round_delta(result.delta)
     has_no_training_data = not (skip_training or any(each.any() for each in delta.values()))
-    return Update(
-        pinned.graph.version, delta, report, result.validation, totals, has_no_training_data
-    )
+    return Update(pinned.graph.version, delta, report, result.validation, has_no_training_data)
 
 
 def create_report(pinned: ScoredGraph, entry: Contributor | None) -> ScoreReport:

@@ -31,6 +31,6 @@ async def delete_private_files(
         if config.address not in config.replicas and key_digest in refused_digests:
             try:
                 await asyncio.to_thread(disk.delete_segments, sys.maxsize)
-                await asyncio.to_thread(disk.delete_totals_files, sys.maxsize)
+                await asyncio.to_thread(disk.delete_totals_files)
             except (OSError, StorageError) as error:
                 logger.warning("deleting the updates and totals will be repeated: %s", error)

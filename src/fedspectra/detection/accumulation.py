@@ -15,6 +15,7 @@ from fedspectra.detection.source_changes import ROW_SOURCES, create_substitute_i
 from fedspectra.detection.state import BankState
 from fedspectra.detection.statistics import SOURCES, STATISTICS
 from fedspectra.protocol.evidence import (
+    DAY_SECONDS,
     SLOT_SECONDS,
     STREAM_SOURCE,
     Evidence,
@@ -22,7 +23,6 @@ from fedspectra.protocol.evidence import (
     Interval,
     Score,
 )
-from fedspectra.protocol.totals import DAY_SECONDS
 
 
 @dataclass(frozen=True)

@@ -32,7 +32,7 @@ from fedspectra.detection.incidents import (
 )
 from fedspectra.detection.parameters import PARAMETERS
 from fedspectra.detection.signatures import SignatureDetector, create_first_banks
-from fedspectra.detection.source_changes import ROW_SOURCES, transfer_alarms_to_window
+from fedspectra.detection.source_changes import transfer_alarms_to_window
 from fedspectra.detection.state import BankState, DetectorState
 from fedspectra.detection.stream_statistics import CLOCK_SOURCE
 from fedspectra.detection.trust import compute_trust
@@ -197,7 +197,7 @@ def _remove_accepted_scores(
     """Return `contribution` to `version` without the scores that predate an acceptance.
 
     They compare with the former baseline, and would open the accepted incident again. The bank
-    learns of an acceptance from its base version, and reconciliation from the parent version.
+    learns of an acceptance from its base version.
     """
     accepted_version = max(
         (each.closed_version or 0 for each in incidents if each.is_accepted), default=0
@@ -206,8 +206,6 @@ def _remove_accepted_scores(
         return contribution
     evidence = {
         source: replace(each, intervals=tuple(replace(i, scores={}) for i in each.intervals))
-        if source in ROW_SOURCES or accepted_version == version
-        else each
         for source, each in contribution.evidence.items()
     }
     return replace(contribution, evidence=evidence)

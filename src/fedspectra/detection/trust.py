@@ -7,11 +7,10 @@ from msgspec.structs import replace
 from fedspectra.detection.incidents import Finding, compute_faulty_share, get_open_incident
 from fedspectra.detection.parameters import PARAMETERS
 from fedspectra.detection.state import BankState
-from fedspectra.protocol.evidence import SLOT_SECONDS
+from fedspectra.protocol.evidence import DAY_SECONDS, SLOT_SECONDS
 from fedspectra.protocol.incident import Incident
 from fedspectra.protocol.manifest import Contribution
 from fedspectra.protocol.policy import WeightingPolicy
-from fedspectra.protocol.totals import DAY_SECONDS
 
 
 def compute_trust(

@@ -4,14 +4,12 @@ import asyncio
 import contextlib
 import logging
 import os
-import re
 from collections.abc import Awaitable, Iterator
 from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
 
-from fedspectra.detection.reconciliation.records import NAME_PATTERN, is_intact_file
 from fedspectra.operator.client import OperatorClient
 from fedspectra.pki.authority import read_authority_digest
 from fedspectra.protocol.base import Digest, compute_digest
@@ -20,7 +18,6 @@ from fedspectra.protocol.errors import InputError, StorageError, VerificationErr
 from fedspectra.protocol.operator import (
     BACKUP_BLOB_DIRECTORY,
     BACKUP_FILE,
-    BACKUP_TOTALS_DIRECTORY,
     PREVIOUS_BACKUP_FILE,
     Backup,
     read_backup,
@@ -60,16 +57,13 @@ async def write_backup(operator: OperatorClient, directory: Path) -> BackupResul
                 f"{directory} has {loss}, which the cluster lacks. The backup is unchanged. If the "
                 "cluster has lost data, restore this backup. Otherwise pass a new directory."
             )
-        missing_names = await _copy_totals(operator, backup, directory / BACKUP_TOTALS_DIRECTORY)
-        missing_names += await _copy_versions(operator, backup, directory / BACKUP_BLOB_DIRECTORY)
+        missing_names = await _copy_versions(operator, backup, directory / BACKUP_BLOB_DIRECTORY)
         if (signed := operator.configuration.signed).signature:
             write_atomically(directory / CONFIGURATION_FILE, msgspec.json.encode(signed))
         if previous and previous != backup:
             content = (directory / BACKUP_FILE).read_bytes()
             write_atomically(directory / PREVIOUS_BACKUP_FILE, content)
         write_atomically(directory / BACKUP_FILE, msgspec.json.encode(backup))
-        if previous and previous != backup:
-            _delete_expired_totals(directory, {*previous.totals_files, *backup.totals_files})
     return BackupResult(backup, missing_names)
 
 
@@ -152,20 +146,6 @@ async def _copy_versions(operator: OperatorClient, backup: Backup, directory: Pa
     return sorted(missing_digests)
 
 
-async def _copy_totals(operator: OperatorClient, backup: Backup, directory: Path) -> list[str]:
-    """Copy the private files of `backup`, and return those that every replica has lost."""
-    create_directory(directory, 0o700)
-
-    async def copy_file(name: str) -> None:
-        path = directory / name
-        if not path.exists() or not is_intact_file(name, path.read_bytes()):
-            if not is_intact_file(name, content := await operator.get_totals_file(name)):
-                raise VerificationError(f"the private file {name} arrived with another checksum")
-            await asyncio.to_thread(write_atomically, path, content)
-
-    return [name for name in backup.totals_files if not await _copy_if_stored(copy_file(name))]
-
-
 async def _copy_if_stored(copy: Awaitable[object]) -> bool:
     try:
         await copy
@@ -176,9 +156,3 @@ async def _copy_if_stored(copy: Awaitable[object]) -> bool:
         logger.warning("the backup lacks a file: %s", error)
         return False
     return True
-
-
-def _delete_expired_totals(directory: Path, kept_names: set[str]) -> None:
-    for path in (directory / BACKUP_TOTALS_DIRECTORY).iterdir():
-        if re.fullmatch(NAME_PATTERN, path.name) and path.name not in kept_names:
-            path.unlink()

@@ -119,14 +119,6 @@ class OperatorClient:
             raise VerificationError(f"blob {digest} arrived with digest {compute_digest(content)}")
         return content
 
-    async def list_totals_records(self) -> list[str]:
-        """Return the names of the private records since the latest checkpoint, oldest first."""
-        return await self._request_json("GET", "/v1/totals", list[str])
-
-    async def get_totals_file(self, name: str) -> bytes:
-        """Return a private file of reconciliation. An expired one raises `RejectedError`."""
-        return await self._request_bytes(f"/v1/totals/{name}")
-
     async def get_enrollments(self) -> dict[ClientId, Enrollment]:
         """Return the enrollment of every bank, revoked ones included."""
         return await self._request_json("GET", "/v1/enrollments", dict[ClientId, Enrollment])

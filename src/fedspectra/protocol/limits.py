@@ -7,7 +7,7 @@ MAX_METADATA_BYTES = 32 << 10
 MAX_ENTRY_BYTES = 256 << 10
 """Bounds one bank's part of a manifest or a detector state: its metadata and 64 incidents."""
 MAX_TOTALS_BYTES = 512 << 10
-"""Size of the control totals that follow the JSON: enough for 1,000 members with their history."""
+"""Size of the row counts that release 0.3 sends after the JSON."""
 MAX_CONTROL_BYTES = 1 << 20
 """Size of any request body that is not an update or a blob."""
 MAX_UPDATE_NORM = 1e9

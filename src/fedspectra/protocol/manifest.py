@@ -11,7 +11,7 @@ from fedspectra.protocol.incident import Incident
 from fedspectra.protocol.model import ValidationMetrics
 from fedspectra.protocol.model_change import Initialization
 from fedspectra.protocol.policy import Policy
-from fedspectra.protocol.signature import Diagnosis, Signature
+from fedspectra.protocol.signature import CounterpartyCounts, Diagnosis, Signature
 
 MANIFEST_FORMAT_VERSION = 2
 WEIGHTING_RULES = 4
@@ -44,11 +44,9 @@ class Contribution(Message, frozen=True, kw_only=True, omit_defaults=True):
     ready_proposal: int | None = None
     holds_version: bool = False
     needs_history: bool = False
-    """Asks the bank to add its half hours and days to its next control totals."""
     needs_days: bool = False
-    """Asks for the days alone."""
-    counterparty_counts: tuple[int, int] | None = None
-    """Of a flagged bank: how many counterparties disagree with it, and how many it has."""
+    """Both are only in the versions of earlier releases."""
+    counterparty_counts: CounterpartyCounts | None = None
 
 
 class Contributor(Contribution, frozen=True, kw_only=True):

@@ -15,7 +15,6 @@ from fedspectra.protocol.policy import Policy
 BACKUP_FILE = "backup.json"
 PREVIOUS_BACKUP_FILE = "backup-previous.json"
 BACKUP_BLOB_DIRECTORY = "blobs"
-BACKUP_TOTALS_DIRECTORY = "totals"
 BACKUP_FORMAT_VERSION: Final = 3
 MAX_BATCH_LENGTH = 500
 """Banks per request of the operator, which is one etcd transaction."""
@@ -41,7 +40,6 @@ AuditAction = Literal[
 OPERATION_ID_PATTERN = "^[0-9a-f]{32}$"
 OperationId = Annotated[str, msgspec.Meta(pattern=OPERATION_ID_PATTERN)]
 """Chosen by the caller, so that a repeated request is recorded once."""
-TotalsName = Annotated[str, msgspec.Meta(pattern="^[0-9]{1,19}-[0-9a-f]{32}$")]
 
 
 class AuditRecord(Message, frozen=True, kw_only=True):
@@ -121,13 +119,9 @@ class RestorePoint(Message, frozen=True, kw_only=True):
     """The `accept-baseline` commands that the version's detector state reflects, if known."""
     pending_revocations: tuple[ClientId, ...] = ()
     """Revocations that the version's detector state lacks, even if the bank is enrolled again."""
-    totals_records: tuple[TotalsName, ...] = ()
-    """The private files that hold the pair state of reconciliation, oldest first."""
-    disagreements_name: TotalsName | None = None
-
-    @property
-    def totals_files(self) -> tuple[str, ...]:
-        return (*self.totals_records, *filter(None, [self.disagreements_name]))
+    totals_records: tuple[str, ...] = ()
+    disagreements_name: str | None = None
+    """Both are only in the files of earlier releases, and are ignored."""
 
 
 class OperatorState(Message, frozen=True, kw_only=True):

@@ -2,12 +2,12 @@
 
 from dataclasses import dataclass, field
 
+from fedspectra.protocol.disagreement import Disagreement
 from fedspectra.protocol.manifest import Contributor
 from fedspectra.protocol.model import ValidationMetrics
 from fedspectra.protocol.policy import Policy
 from fedspectra.protocol.signature import ScoreReport
 from fedspectra.protocol.tensors import Tensors
-from fedspectra.protocol.totals import ControlTotals, Disagreement, Members
 
 
 @dataclass(frozen=True)
@@ -19,9 +19,9 @@ class ModelVersion:
     parameters: Tensors
     entry: Contributor | None
     """The bank's entry in the version that counted its previous update, if that is known."""
-    members: Members = field(default_factory=dict)
     disagreements: tuple[Disagreement, ...] = ()
-    """Where the bank's counts differ from its counterparties', while it is flagged."""
+    """Where the bank's counts differ from its counterparties', while it is flagged. The client
+    adds them for its repair."""
     averaged_parameters: Tensors = field(default_factory=dict)
     """The mean of `parameters` and those of the versions just before. Scores use it, if present."""
     rollback_version: int = 0
@@ -37,6 +37,5 @@ class Update:
     """Trained parameters minus the base version's parameters."""
     report: ScoreReport
     validation: ValidationMetrics
-    totals: ControlTotals | None = None
     has_no_training_data: bool = False
     """Tells a zero `delta` without labels and internal transfers from one after failed training."""

@@ -17,7 +17,6 @@ from fedspectra.protocol.manifest import Contributor, VersionOrigin
 from fedspectra.protocol.model import ValidationMetrics
 from fedspectra.protocol.signature import ScoreReport
 from fedspectra.protocol.tensors import encode_delta
-from fedspectra.protocol.totals import ControlTotals
 from fedspectra.protocol.unknown_fields import remove_unknown_fields
 from fedspectra.protocol.update import Update
 
@@ -42,7 +41,7 @@ RELEASE_HEADER = "Fedspectra-Release"
 SIGNATURE_HEADER = "Fedspectra-Signature"
 
 _TOTALS_SEPARATOR = b"\0"
-"""Never occurs in JSON."""
+"""Never occurs in JSON. Release 0.3 sends row counts after it, which are dropped."""
 
 RejectionCode = Literal[
     "invalid",
@@ -116,8 +115,6 @@ class VersionNotice(Message, frozen=True, kw_only=True):
     """Seconds until the round that trains on this version starts."""
     entry: Contributor | None
     """The bank's entry in the version that counted its latest update."""
-    members_digest: Digest | None = None
-    """Changes with the reply to `/v1/members`."""
 
 
 class UpdateMetadata(Message, frozen=True, kw_only=True, omit_defaults=True):
@@ -178,7 +175,7 @@ def format_update_id(client_id: ClientId, base_version: int) -> str:
 
 
 def encode_update(client_id: ClientId, base_version: int, update: Update) -> bytes:
-    """Return the request body of `update`: its tensors, its `UpdateMetadata` and its totals."""
+    """Return the request body of `update`: its tensors and its `UpdateMetadata`."""
     metadata = UpdateMetadata(
         client_id=client_id,
         base_version=base_version,
@@ -187,23 +184,21 @@ def encode_update(client_id: ClientId, base_version: int, update: Update) -> byt
         validation=update.validation,
         has_no_training_data=update.has_no_training_data,
     )
-    totals = _TOTALS_SEPARATOR + msgspec.msgpack.encode(update.totals) if update.totals else b""
-    return encode_delta(update.delta) + msgspec.json.encode(metadata) + totals
+    return encode_delta(update.delta) + msgspec.json.encode(metadata)
 
 
-def decode_update_suffix(content: bytes) -> tuple[UpdateMetadata, ControlTotals | None]:
+def decode_update_suffix(content: bytes) -> UpdateMetadata:
     """Return what follows the tensors in an update, or raise `ProtocolError`."""
-    metadata, separator, totals = content.partition(_TOTALS_SEPARATOR)
+    metadata, separator, _ = content.partition(_TOTALS_SEPARATOR)
     if len(metadata) > MAX_METADATA_BYTES:
         raise RejectedError(
             "too_large",
             f"the metadata has {len(metadata)} bytes; send {MAX_METADATA_BYTES} at most",
         )
-    try:
-        decoded = msgspec.msgpack.decode(totals, type=ControlTotals) if separator else None
-    except (msgspec.DecodeError, UnicodeDecodeError) as error:
-        raise ProtocolError(f"malformed ControlTotals: {error}") from error
-    return decode_message(metadata, UpdateMetadata), decoded
+    decoded = decode_message(metadata, UpdateMetadata)
+    if separator and not (decoded.report.release or "").startswith(("0.2.", "0.3.")):
+        raise ProtocolError("the metadata is followed by a zero byte; send nothing after it")
+    return decoded
 
 
 def decode_message(content: bytes | memoryview | str, message_type: type[Decoded]) -> Decoded:

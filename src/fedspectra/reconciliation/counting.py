@@ -10,7 +10,7 @@ from fedspectra.arrays import BoolArray
 from fedspectra.graph.version import Graph
 from fedspectra.kernels.compilation import compile_kernel
 from fedspectra.kernels.threads import run_in_parallel
-from fedspectra.protocol.evidence import DAY_SECONDS, SLOT_SECONDS
+from fedspectra.protocol.evidence import DAY_SECONDS, HOUR_SECONDS, SLOT_SECONDS
 from fedspectra.reconciliation.series import CREDIT, DAY_COUNT, DEBIT, SLOT_COUNT, Int32Array
 from fedspectra.reconciliation.timeline import BLOCK_ROW_COUNT, Timeline
 from fedspectra.tables.source import CHANNELS
@@ -63,6 +63,7 @@ class RowCounter:
         self._indices: dict[str, int] = {}
         self._code_indices = np.zeros(0, np.int32)
         self._digests: list[str] = []
+        self._latest_times: list[float] = []
 
     def count_rows(
         self, graph: Graph, timeline: Timeline, code_names: Sequence[str | None]
@@ -82,7 +83,10 @@ class RowCounter:
         previous = self._counts
         serial = previous.recount_serial if previous else 0
         has_same_codes = np.array_equal(code_indices[: len(self._code_indices)], self._code_indices)
-        if not (kept_count and has_same_codes):
+        # A part that has gone can be a shard of recent rows too.
+        expired_times = self._latest_times[: len(self._digests) - kept_count]
+        is_recent_loss = max(expired_times, default=0) > timeline.start_time + HOUR_SECONDS
+        if is_recent_loss or not (kept_count and has_same_codes):
             previous, serial = None, serial + 1
         new_row_start = parts[kept_count - 1].stop if kept_count else 0
         counter = _PeriodCounter(graph, timeline, code_indices, len(indices), new_row_start)
@@ -99,6 +103,7 @@ class RowCounter:
             recount_serial=serial,
         )
         self._digests, self._code_indices = digests, code_indices
+        self._latest_times = [max(timeline.block_maxima[each]) for each in digests]
         return self._counts
 
 

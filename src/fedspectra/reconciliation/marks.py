@@ -64,6 +64,7 @@ class SlotMarker:
             earlier = self._totals[: SLOT_COUNT - lag]
             is_repeated = (totals[lag:] > REPEAT_FACTOR * earlier) & counts.slots.is_known[lag:]
             is_repeated &= self._is_known[: len(earlier)]
+            is_repeated[: -2 * HOUR_SLOTS] = False
             self._repeated_slots.update((end - len(earlier) + np.flatnonzero(is_repeated)).tolist())
         self._repeated_slots = {each for each in self._repeated_slots if each >= end - SLOT_COUNT}
         self._end, self._totals, self._recount_serial = end, totals, counts.recount_serial

@@ -8,8 +8,8 @@ import numpy as np
 import polars as pl
 
 from fedspectra.graph.version import Graph
+from fedspectra.protocol.disagreement import Disagreement
 from fedspectra.protocol.incident import Incident
-from fedspectra.protocol.totals import Disagreement
 from fedspectra.repair.rows import (
     MIN_Z_SCORE,
     find_reference_shift,

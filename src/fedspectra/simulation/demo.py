@@ -12,7 +12,7 @@ def plan_demo(round_count: int, seed: int) -> tuple[GenerationSettings, Simulati
     """Return the settings for 12 banks that deliver one part file per round.
 
     Two of them start to duplicate or invent rows. The third has always lost a tenth of its rows and
-    has no sequential ids, so only the other banks' control totals reveal it.
+    has no sequential ids, so only the other banks' row counts reveal it.
     """
     simulation = SimulationSettings(
         round_count=round_count, seed=seed, kill_coordinator_in_round=round_count // 3 + 1

@@ -123,12 +123,10 @@ async def test_observer_has_a_limit_on_concurrent_requests(tmp_path):
 
 
 @pytest.mark.parametrize("is_existing", [False, True])
-async def test_other_users_cannot_enter_the_directories_of_updates_and_totals(
-    tmp_path, is_existing
-):
-    paths = [tmp_path / "data" / "0" / name for name in ("segments", "totals", "blobs")]
+async def test_other_users_cannot_enter_the_directories_of_updates(tmp_path, is_existing):
+    paths = [tmp_path / "data" / "0" / name for name in ("segments", "blobs")]
     for path in paths * is_existing:
         path.mkdir(parents=True)
         path.chmod(0o755)
     async with run_cluster(tmp_path, {"a": 1}):
-        assert [stat.S_IMODE(path.stat().st_mode) for path in paths] == [0o700] * 3
+        assert [stat.S_IMODE(path.stat().st_mode) for path in paths] == [0o700] * 2

@@ -82,7 +82,7 @@ async def test_replica_far_behind_takes_the_index_of_a_peer(tmp_path, monkeypatc
         assert cluster.replicas[2].incidents.list_reports() == peer_log.list_reports()
 
 
-async def test_observer_can_monitor_but_not_change_or_read_totals(tmp_path):
+async def test_observer_can_monitor_but_not_change_or_read_the_mailbox(tmp_path):
     kit = tmp_path / "observer"
     async with run_cluster(tmp_path, BANKS) as cluster:
         await run_round(cluster, 0, is_faulty=True)
@@ -93,8 +93,7 @@ async def test_observer_can_monitor_but_not_change_or_read_totals(tmp_path):
             for path in ("/metrics", "/dashboard/", "/v1/status"):
                 assert (await transport.request("GET", path)).status == 200
             for method, path in [
-                ("GET", "/v1/totals"),
-                ("GET", "/v1/disagreements"),
+                ("POST", "/v1/mailbox"),
                 ("POST", "/v1/updates"),
                 ("POST", "/v1/proofs"),
                 ("POST", "/v1/rollbacks"),

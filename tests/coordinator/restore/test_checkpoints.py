@@ -4,11 +4,11 @@ import shutil
 
 import msgspec
 import pytest
+import xxhash
 
 from fedspectra.coordinator import checkpoints
 from fedspectra.coordinator.restore import restore_replica
 from fedspectra.coordinator.storage.checkpoint import read_checkpoint, read_checkpoint_file
-from fedspectra.detection.reconciliation.records import compute_file_name
 from fedspectra.operator.replica_changes import remove_replica
 from fedspectra.protocol.base import compute_digest
 from fedspectra.protocol.errors import InputError, StorageError
@@ -150,7 +150,7 @@ async def test_files_of_release_0_3_are_restored_only_with_their_operator_state(
         (directory / "checkpoint").unlink()
         (directory / "heads").mkdir()
         content = msgspec.json.encode({"format_version": 1, "point": checkpoint.points[0]})
-        (directory / "heads" / compute_file_name(0, content)).write_bytes(content)
+        (directory / "heads" / f"0-{xxhash.xxh3_128_hexdigest(content)}").write_bytes(content)
         with pytest.raises(InputError, match="Pass --backup"):
             await restore_cluster(cluster, 100)
         content = msgspec.json.encode({"format_version": 1, "state": checkpoint.state})

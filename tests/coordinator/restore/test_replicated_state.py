@@ -8,7 +8,6 @@ import pytest
 from fedspectra.coordinator.audit import record_operation
 from fedspectra.coordinator.etcd.operations import Put
 from fedspectra.coordinator.restore import restore_replica
-from fedspectra.operator.reconciliation import verify_reconciliation
 from fedspectra.operator.verification import verify_replica
 from fedspectra.protocol.operator import AuditRecord, PolicyChange
 from tests.support.coordinator.cluster import run_cluster
@@ -52,8 +51,6 @@ async def read_state(cluster):
             "detector state": head.header.detector_state_digest,
             "policy": replica.chain.latest.policy,
             "applied acceptances": head.baseline_acceptance_counts,
-            "pair state": [await operator.get_totals_file(name) for name in head.totals_records],
-            "disagreements": (await cluster.request("b02", "GET", "/v1/disagreements")).body,
             "enrollments": await operator.get_enrollments(),
             "audit log": [e for e in await operator.get_audit_log() if e.action != "restore"],
             "incidents": await operator.get_incidents(),
@@ -79,18 +76,14 @@ async def test_restore_keeps_all_replicated_state(tmp_path, kind):
         await cluster.replicas[0].member.gateway.transact(success=[Put(CURSOR_KEY, b"7")])
         expected = await read_state(cluster)
         assert expected["applied acceptances"] == {"b00": 1}
-        assert expected["pair state"]
-        assert expected["disagreements"] != b"[]"
 
         await restore_by_kind(cluster, kind)
 
         assert await read_state(cluster) == expected
         await run_steps(cluster, network, manifests, 3, skipped_version_count=1001 - 14)
         assert manifests[14].accepted_baselines == ("b02",)
-        assert not any(each.needs_history for each in manifests[14].contributors)
         url, kit = cluster.addresses[0].url, cluster.get_kit_directory("operator")
         await verify_replica(url, kit)
-        assert (await verify_reconciliation(url, kit))[-3:] == [1002, 1003, 1004]
 
 
 async def test_acceptance_in_a_sealed_round_is_applied_after_a_restore(tmp_path, monkeypatch):

@@ -47,9 +47,8 @@ def test_atomic_write_into_new_directories_is_durable(tmp_path, model):
         ("write_blob", "blobs", "0" * 64),
         ("write_pack", "packs", "0" * 64),
         ("write_segment", "segments", create_segment_name(1)),
-        ("write_totals_file", "totals", "1-" + "0" * 32),
     ],
-    ids=["blob", "pack", "segment", "totals"],
+    ids=["blob", "pack", "segment"],
 )
 def test_stored_file_is_durable(tmp_path, model, method, directory, name):
     disk = DiskStore(data_directory := tmp_path / "new" / "data")

@@ -60,7 +60,8 @@ async def test_search_for_a_missing_blob_ends_beside_a_hung_disk(tmp_path, monke
 def test_read_only_file_system_raises_only_storage_errors(tmp_path, monkeypatch):
     disk, name = DiskStore(tmp_path), create_segment_name(1)
     disk.write_segment(name, [b"update"])
-    disk.write_totals_file(name, [b"totals"])
+    (tmp_path / "totals").mkdir()
+    (tmp_path / "totals" / name).touch()
     disk.write_checkpoint([b"checkpoint"])
 
     def refuse_change(*_, **__):
@@ -73,7 +74,7 @@ def test_read_only_file_system_raises_only_storage_errors(tmp_path, monkeypatch)
         lambda: disk.write_segment(name, [b"update"]),
         lambda: disk.record_loss(name),
         lambda: disk.delete_segments(1),
-        lambda: disk.delete_totals_files(1),
+        disk.delete_totals_files,
         lambda: disk.write_checkpoint([b"checkpoint"]),
     ):
         with pytest.raises(StorageError, match="Read-only"):

@@ -1,28 +1,10 @@
 """A replica is ready only once it has verified every file, and deletes only its own files."""
 
 import asyncio
-import shutil
-
-import pytest
 
 from fedspectra.coordinator.storage.disk import DiskStore
-from fedspectra.operator.reconciliation import verify_reconciliation
-from fedspectra.protocol.errors import StorageError, UnavailableError
 from tests.support.coordinator.cluster import run_cluster
-from tests.support.coordinator.reconciliation import create_network, run_steps
 from tests.support.polling import wait_until
-
-
-async def test_totals_survive_the_replacement_of_each_disk_in_turn(tmp_path):
-    network = create_network()
-    async with run_cluster(tmp_path, dict.fromkeys(network.ids, 100), replica_count=3) as cluster:
-        await run_steps(cluster, network, [], 15)
-        for index in (2, 1, 0):
-            await cluster.stop_replicas(index)
-            shutil.rmtree(cluster.get_data_directory(index))
-            await cluster.start_replicas(index)
-        url, kit = cluster.addresses[0].url, cluster.get_kit_directory("operator")
-        assert await verify_reconciliation(url, kit) == list(range(1, 16))
 
 
 async def test_file_that_nobody_holds_is_reported_and_blocks_no_later_start(tmp_path, caplog):
@@ -78,38 +60,6 @@ async def test_start_deletes_no_file_of_the_user(tmp_path):
     assert abandoned_path.exists(), "the directory is not locked yet"
     disk.delete_abandoned_files()
     disk.delete_segments(10)
-    disk.delete_totals_files(10)
+    disk.delete_totals_files()
     assert all(path.exists() for path in paths)
     assert not abandoned_path.exists()
-
-
-@pytest.mark.parametrize("error_type", [StorageError, UnavailableError])
-async def test_transient_failure_to_fetch_totals_does_not_discard_the_pair_state(
-    tmp_path, monkeypatch, error_type
-):
-    network, manifests, failures = create_network(), [], []
-    async with run_cluster(tmp_path, dict.fromkeys(network.ids, 100)) as cluster:
-        await run_steps(cluster, network, manifests, 3)
-        await cluster.stop_replicas(0)
-        await cluster.start_replicas(0)
-        path = next(cluster.replicas[0].store.disk.totals_directory.glob("2-*"))
-        content = path.read_bytes()
-
-        async def fetch_after_one_failure(name):
-            if name == path.name and not path.exists():
-                if not failures:
-                    failures.append(name)
-                    raise error_type("a transient failure")
-                path.write_bytes(content)
-            return await read_totals_file(name)
-
-        read_totals_file = cluster.replicas[0].store.read_totals_file
-        monkeypatch.setattr(cluster.replicas[0].store, "read_totals_file", fetch_after_one_failure)
-        aggregator = cluster.replicas[0].driver._aggregator
-        async with aggregator._lock:  # No request to the weighting process is in progress.
-            path.unlink()
-            await aggregator.process._stop_process()
-            aggregator._started_round = None
-        await run_steps(cluster, network, manifests, 1)
-        assert failures
-        assert len(cluster.replicas[0].state.head.totals_records) == 4

@@ -14,9 +14,9 @@ from tests.faults.checker.audit import (
     check_policies,
     check_weights,
 )
+from tests.faults.checker.mailbox import check_mailbox, check_reconciliation
 from tests.faults.checker.model_changes import check_model_changes
 from tests.faults.checker.quorum import check_quorum
-from tests.faults.checker.reconciliation import check_reconciliation
 from tests.faults.checker.record import Record, Violation
 from tests.faults.checker.signatures import check_signatures
 from tests.faults.checker.traffic import check_traffic
@@ -50,6 +50,7 @@ PROMISES = {
     "auditable_and_private": (
         check_weights,
         check_reconciliation,
+        check_mailbox,
         check_acceptances,
         check_norms,
         check_policies,

@@ -68,7 +68,7 @@ def check_quorum(record: Record) -> Iterator[str]:
             if entry["account_count"] not in counts - {0}:
                 yield f"{entry['update_id']} has {entry['account_count']} accounts, not {counts}"
             payload = record.read_payload(entry["update_digest"])
-            yield from _check_scores(entry, payload)
+            yield from _check_scores(entry, payload, manifest.get("weighting_rules", 1) >= 4)
         totals, possible_counts = {reported}, []
         for client in enrollments.changes.keys() - {entry["client_id"] for entry in entries}:
             counts = enrollments.get_possible_counts(client, earliest_seal, latest_seal)
@@ -86,7 +86,7 @@ def check_quorum(record: Record) -> Iterator[str]:
                 yield f"version {version} lists {client} as revoked, which the operator never did"
 
 
-def _check_scores(entry: dict, payload: Payload) -> Iterator[str]:
+def _check_scores(entry: dict, payload: Payload, is_current: bool) -> Iterator[str]:
     metadata, report = payload.metadata, payload.metadata["report"]
     if report["graph_version"] != metadata["graph_version"]:
         yield (
@@ -98,13 +98,11 @@ def _check_scores(entry: dict, payload: Payload) -> Iterator[str]:
     sent.pop("has_no_training_data", None)
     if sent["feed"] and not RETIRED_FEED_FIELDS & {*(entry.get("feed") or ())}:
         sent["feed"] = {k: v for k, v in sent["feed"].items() if k not in RETIRED_FEED_FIELDS}
-    # The replicas add the evidence of reconciliation.
     evidence = entry.get("evidence", {}).items()
     entry = OMITTED_FIELDS | entry
-    entry["evidence"] = {key: each for key, each in evidence if key not in REPLICA_SOURCES}
+    if payload.totals and not is_current:  # The replicas of release 0.3 add this evidence.
+        entry["evidence"] = {key: each for key, each in evidence if key not in REPLICA_SOURCES}
     for source, each in evidence:
-        if source in REPLICA_SOURCES and not payload.totals:
-            yield f"{entry['update_id']} has {source} evidence, but sent no control totals"
         if any(interval["snapshot"] > report["snapshot"] for interval in each.get("intervals", ())):
             yield f"{entry['update_id']} has {source} evidence from after its graph version"
     for name, value in sent.items():

@@ -12,7 +12,7 @@ from tests.faults.checker.record import Payload, Record
 
 MAX_INTERVAL_COUNT = 24
 MAX_SCORE_COUNT = 128
-PERIOD_COUNTS = {"slots": 7, "half_hours": 48, "days": 14}
+MAILBOX_PATH = "/v1/mailbox"
 REQUEST_WITHOUT_DATA = re.compile(
     r"/(readyz|healthz|v1/(status|members|disagreements|download-confirmation|configuration)|v1/(directives|certificate)"
     r"|v1/versions/(\d+|latest|next)/[a-z]+(\?(round|after)=\d+)?"
@@ -65,11 +65,18 @@ class Report(Schema):
     snapshot_id: Name
     scores: Scalars
     repaired_scores: Scalars | None = None
-    evidence: dict[Literal["stream", "append"], Evidence] | None = None
+    evidence: (
+        dict[
+            Literal["stream", "append", "reconciliation", "daily_reconciliation", "matching"],
+            Evidence,
+        ]
+        | None
+    ) = None
     feed: Feed | None = None
     release: Name | None = None
     ready_proposal: int | None = None
     holds_version: bool = False
+    counterparty_counts: tuple[int, int] | None = None
 
 
 class Metadata(Schema):
@@ -79,22 +86,6 @@ class Metadata(Schema):
     report: Report
     validation: Scalars
     has_no_training_data: bool = False
-
-
-class Series(Schema):
-    end: int
-    counts: bytes
-    instant_counts: bytes | None = None
-
-
-class Totals(Schema):
-    member_keys: bytes
-    complete_days: int
-    late_share: float | None = None
-    elapsed_share: float = 1.0
-    slots: Series | None = None
-    half_hours: Series | None = None
-    days: Series | None = None
 
 
 def check_traffic(record: Record) -> Iterator[str]:
@@ -108,6 +99,8 @@ def check_traffic(record: Record) -> Iterator[str]:
     for exchange in record.exchanges:
         if exchange.path == "/v1/updates":
             accepted.update([exchange.request] * (exchange.status == 200))
+        elif exchange.path == MAILBOX_PATH:
+            continue  # `check_mailbox` reads it.
         elif exchange.path == "/v1/configuration" and exchange.request in configurations:
             continue  # The client passes on the bytes that a replica has served.
         elif exchange.start >= record.final_read.time and exchange.path.startswith("/v1/blobs/"):
@@ -121,22 +114,14 @@ def check_traffic(record: Record) -> Iterator[str]:
                 (payload.metadata["base_version"], "model"), record.genesis.model
             )
             shapes = {name: each.shape for name, each in record.read_tensors(base).items()}
-            _validate_payload(payload, shapes, len(record.clients))
+            _validate_payload(payload, shapes)
         except (msgspec.DecodeError, ValueError) as error:
             yield f"the accepted update {digest} has unexpected content: {error}"
 
 
-def _validate_payload(payload: Payload, shapes: dict[str, tuple], client_count: int) -> None:
+def _validate_payload(payload: Payload, shapes: dict[str, tuple]) -> None:
     if {name: tensor.shape for name, tensor in payload.tensors.items()} != shapes:
         raise ValueError(f"its tensors differ from {shapes}")
     msgspec.convert(payload.metadata, Metadata)
-    if not payload.totals:
-        return
-    totals = msgspec.msgpack.decode(payload.totals, type=Totals)
-    if len(totals.member_keys) > 4 * client_count:
-        raise ValueError(f"member_keys lists more than {client_count} banks")
-    for name, period_count in PERIOD_COUNTS.items():
-        series = getattr(totals, name)
-        for counts in (series.counts, series.instant_counts) if series else ():
-            if counts and len(counts) != period_count * len(totals.member_keys):
-                raise ValueError(f"{name} has {len(counts)} bytes of counts")
+    if payload.totals and not payload.metadata["report"].get("release", "0.3").startswith("0.3"):
+        raise ValueError("bytes follow its metadata")

@@ -8,7 +8,7 @@ from benchmarks.stream_detection.replay import report_feed
 from fedspectra.graph.build import build_graph
 from fedspectra.protocol.signature import ERROR_SUFFIX
 from fedspectra.signature import compute_signature
-from tests.support.detection.reconciliation.network import START, Network, Rounds
+from tests.support.reconciliation import START, Network, Rounds
 from tests.support.signature.stream.feeds import create_feed
 
 ROWS_PER_SLOT = np.geomspace(8, 800, 16)

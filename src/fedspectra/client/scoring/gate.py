@@ -158,7 +158,7 @@ class VersionGate:
         return model_version if model_version and _can_apply(model_version, graph) else None
 
     def _save_version(self, model_version: ModelVersion, names: list[str]) -> None:
-        model_version = replace(model_version, entry=None, members={})
+        model_version = replace(model_version, entry=None)
         with keep_state_owner(self._directory, self._state_directory):
             create_directory(self._directory, 0o700)
             for name in names:

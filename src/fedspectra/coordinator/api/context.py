@@ -3,10 +3,8 @@
 import functools
 import re
 from collections import Counter
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Awaitable, Callable
 from typing import NamedTuple
-
-import msgspec
 
 from fedspectra.coordinator.concurrency import MemoryBudget
 from fedspectra.coordinator.dashboard.budget import TimeBudget
@@ -15,11 +13,8 @@ from fedspectra.coordinator.mailbox import Mailbox
 from fedspectra.coordinator.replica import Replica
 from fedspectra.pki.role import Role
 from fedspectra.pki.signing import HeaderSigner
-from fedspectra.protocol.base import ClientId, Digest, compute_digest
 from fedspectra.protocol.errors import UnavailableError
 from fedspectra.protocol.keys import KeySet
-from fedspectra.protocol.kit import Enrollment
-from fedspectra.protocol.totals import list_members
 from fedspectra.protocol.wire import SignedHeader
 
 MONITORING_ROLES: tuple[Role, ...] = ("operator", "observer")
@@ -37,7 +32,6 @@ class ApiContext:
         self.dashboard_budget = TimeBudget()
         self.response_counts: Counter[int] = Counter()
         self._signer: tuple[KeySet, HeaderSigner] | None = None
-        self._members: tuple[Mapping[ClientId, Enrollment], bytes, Digest] | None = None
 
     def get_signer(self) -> HeaderSigner:
         """Return the current signing key, or raise `UnavailableError` if the replica lacks it."""
@@ -56,14 +50,6 @@ class ApiContext:
     def sign_header(self, content: bytes) -> SignedHeader:
         """Return the header `content` of any committed version, signed by the current key."""
         return _sign_header(self.get_signer(), content)
-
-    def encode_members(self) -> tuple[bytes, Digest]:
-        """Return the member list as JSON, and its digest."""
-        enrollments = self.replica.state.enrollments
-        if self._members is None or self._members[0] is not enrollments:
-            content = msgspec.json.encode(list_members(enrollments))
-            self._members = enrollments, content, compute_digest(content)
-        return self._members[1:]
 
 
 @functools.lru_cache(maxsize=4)

@@ -2,7 +2,6 @@
 
 import asyncio
 from collections.abc import Callable
-from functools import partial
 from typing import TypeVar
 
 import zstandard
@@ -24,7 +23,6 @@ from fedspectra.coordinator.storage.disk import (
     read_file,
 )
 from fedspectra.coordinator.storage.peers import LOST_HEADER
-from fedspectra.coordinator.storage.totals import read_totals_file
 from fedspectra.protocol.errors import StorageError
 from fedspectra.protocol.limits import MAX_BANK_COUNT, MAX_ENTRY_BYTES, MAX_MODEL_BYTES
 from fedspectra.protocol.wire import RejectedError
@@ -59,6 +57,13 @@ async def put_blob(context: ApiContext, request: Request) -> Response:
     )
 
 
+@ROUTES.add_route("PUT", f"/peer/totals/{SEGMENT_PATTERN}{COMPRESSION_SUFFIX}", "replica")
+async def discard_totals(context: ApiContext, request: Request) -> Response:
+    """A replica of release 0.3 commits only once a majority has taken its control totals."""
+    await request.read_parts(_MAX_BLOB_BYTES)
+    return Response(status=204)
+
+
 @ROUTES.add_route("PUT", _SEGMENT_PATH, "replica")
 async def put_segment(context: ApiContext, request: Request) -> Response:
     return await receive_file(context, request, context.replica.store.disk.write_segment)
@@ -66,7 +71,7 @@ async def put_segment(context: ApiContext, request: Request) -> Response:
 
 @ROUTES.add_route(
     "POST",
-    f"/peer/(?P<kind>blobs|segments|totals)/(?P<name>{DIGEST_PATTERN}|{SEGMENT_PATTERN})"
+    f"/peer/(?P<kind>blobs|segments)/(?P<name>{DIGEST_PATTERN}|{SEGMENT_PATTERN})"
     "/(?P<checksum>[0-9a-f]{16})",
     "replica",
 )
@@ -76,7 +81,6 @@ async def confirm_file(context: ApiContext, request: Request) -> Response:
     accessors: dict[str, tuple[Callable[[str], bytes | None], Callable[..., None]]] = {
         "blobs": (disk.read_blob, disk.write_blob),
         "segments": (disk.read_segment, disk.write_segment),
-        "totals": (partial(read_totals_file, disk.totals_directory), disk.write_totals_file),
     }
     read_copy, write_file = accessors[request.path_parameters["kind"]]
     content = await access_disk(context, read_copy, name)

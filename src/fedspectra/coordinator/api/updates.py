@@ -107,7 +107,7 @@ async def _read_base_layout(
     """
     await replica.synchronize()
     try:
-        metadata, _ = decode_update_suffix(error.body[get_encoded_length(error.body) :])
+        metadata = decode_update_suffix(error.body[get_encoded_length(error.body) :])
         return TensorLayout.from_model(await replica.chain.read_model(metadata.base_version))
     except ProtocolError:
         raise error from None

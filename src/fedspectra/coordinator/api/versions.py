@@ -107,7 +107,6 @@ async def get_bundle(context: ApiContext, request: Request) -> Response:
         "signed_header": context.sign_header(header_content),
         "start_delay": max(-replica.driver.clock.get_elapsed(), 0.0),
         "entry": msgspec.Raw(entry.content) if entry else None,
-        "members_digest": context.encode_members()[1],
     }
     headers = {MODEL_LENGTH_HEADER: str(len(model))}
     if needs_admission:

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import logging
-from collections.abc import Callable, Mapping
+from collections.abc import Callable
 from typing import NamedTuple
 
 import numpy as np
@@ -17,15 +17,12 @@ from fedspectra.coordinator.rounds.records import Seal
 from fedspectra.coordinator.rounds.state import RoundState
 from fedspectra.coordinator.storage.chain import LatestVersion
 from fedspectra.coordinator.storage.disk import SegmentReader
-from fedspectra.coordinator.storage.replication import BlobNotFoundError, ReplicatedStore
-from fedspectra.coordinator.storage.totals import TotalsFiles
+from fedspectra.coordinator.storage.replication import ReplicatedStore
 from fedspectra.coordinator.weighting.messages import PendingUpdate, StartRound
 from fedspectra.coordinator.weighting.process import WeightingProcess
 from fedspectra.protocol.base import ClientId, Digest
 from fedspectra.protocol.errors import StorageError, UnavailableError, unwrap_exception_group
-from fedspectra.protocol.kit import Enrollment
 from fedspectra.protocol.policy import MAX_POLICY_INTEGER, Policy
-from fedspectra.protocol.totals import Members, list_members
 
 logger = logging.getLogger(__name__)
 
@@ -48,12 +45,10 @@ class Aggregator:
 
     def __init__(self, store: ReplicatedStore, get_current_round: Callable[[], int]) -> None:
         self._get_current_round = get_current_round
-        self.process = WeightingProcess(store.disk.segment_directory, store.disk.totals_directory)
+        self.process = WeightingProcess(store.disk.segment_directory)
         self._store = store
         self._started_round: _RoundKey | None = None
         self._added_count = 0
-        self._enrollments: Mapping[ClientId, Enrollment] = {}
-        self._members: Members = {}
         self._lock = asyncio.Lock()
 
     async def preload_updates(self, state: RoundState, parent: LatestVersion) -> None:
@@ -63,8 +58,8 @@ class Aggregator:
 
     async def aggregate_round(
         self, state: RoundState, seal: Seal, parent: LatestVersion
-    ) -> tuple[VersionContent, TotalsFiles | None]:
-        """Return the version after `parent` and its private files, from the sealed `state`."""
+    ) -> VersionContent:
+        """Return the version after `parent`, from the sealed `state`."""
         digest = parent.header.optimizer_state_digest
         optimizer_state = await self._store.read_blob(digest) if digest else None
         async with self._lock:
@@ -74,11 +69,11 @@ class Aggregator:
             coefficients = await self.process.weigh_updates(seal)
             with unwrap_exception_group():
                 async with asyncio.TaskGroup() as tasks:
-                    encoding = tasks.create_task(self.process.encode_weights(state.enrollments))
+                    encoding = tasks.create_task(self.process.encode_weights())
                     model, optimizer_state = await asyncio.to_thread(
                         self._compute_model, state, parent, coefficients, optimizer_state
                     )
-        content = VersionContent(
+        return VersionContent(
             version=parent.header.version + 1,
             round=state.round,
             origin="training",
@@ -89,7 +84,6 @@ class Aggregator:
             seal=seal,
             contributors=encoding.result().contributors,
         )
-        return content, encoding.result().totals
 
     async def _add_updates(
         self, state: RoundState, parent: LatestVersion, revoked_clients: tuple[ClientId, ...]
@@ -108,17 +102,13 @@ class Aggregator:
                 revoked_clients=revoked_clients,
             )
             await self.process.start_round(start)
-            await self._load_pair_state(state.head.totals_records)
             self._added_count = 0
-        if self._enrollments is not state.enrollments:
-            self._enrollments, self._members = state.enrollments, list_members(state.enrollments)
         # A round's updates only grow, in the order of their records.
         updates = [
             PendingUpdate(
                 batch.segment,
                 stored,
                 state.account_counts[stored.client_id],
-                stored.client_id in self._members,
             )
             for batch, stored in itertools.islice(state.updates.values(), self._added_count, None)
         ]
@@ -128,17 +118,6 @@ class Aggregator:
                 raise DamagedSegmentError(f"segment {min(damaged_segments)} is damaged again")
         self._added_count += len(updates)
         self._started_round = key
-
-    async def _load_pair_state(self, record_names: tuple[str, ...]) -> None:
-        """Give the process the pair state. If that is lost, the round goes on without it."""
-        if damaged_names := await self.process.load_pair_state(record_names):
-            try:
-                for name in damaged_names:
-                    await self._store.read_totals_file(name)
-            except BlobNotFoundError as error:
-                logger.warning("reconciliation starts anew from the banks' history: %s", error)
-            else:
-                await self.process.load_pair_state(record_names)
 
     async def _recover_segments(self, state: RoundState, segments: set[str]) -> None:
         batches = [batch for batch in state.batches if batch.segment in segments]

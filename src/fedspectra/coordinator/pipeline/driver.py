@@ -34,7 +34,6 @@ from fedspectra.coordinator.status import LOST_SEGMENT_ADVICE
 from fedspectra.coordinator.storage.chain import VersionChain
 from fedspectra.coordinator.storage.metadata import MetadataStore, StateView
 from fedspectra.coordinator.storage.replication import LostSegmentError, ReplicatedStore
-from fedspectra.coordinator.storage.totals import TotalsFiles
 from fedspectra.protocol.errors import StorageError, UnavailableError
 
 logger = logging.getLogger(__name__)
@@ -56,7 +55,6 @@ class _RoundResult:
 
     head_revision: int
     content: VersionContent
-    totals: TotalsFiles | None
     unstored_publication: Publication | None = None
     """The latest publication, while a majority lacks its files."""
     was_sent: bool = False
@@ -175,8 +173,8 @@ class RoundDriver:
         self.clock.observe_state(state)
         round_started_at = started_at - self.clock.get_elapsed()
         if not (result := self._result) or result.head_revision != basis.head_revision:
-            content, totals = await self._aggregator.aggregate_round(state, seal, parent)
-            result = self._result = _RoundResult(basis.head_revision, content, totals)
+            content = await self._aggregator.aggregate_round(state, seal, parent)
+            result = self._result = _RoundResult(basis.head_revision, content)
             self.lost_segment = None
         if result.unstored_publication:
             # Each new `committed_at` makes new files, so a stalled round repeats the old ones.
@@ -185,7 +183,7 @@ class RoundDriver:
         # Only a replica that starts from here on can lose files that it has acknowledged.
         if (basis := self._metadata.view).head_revision != result.head_revision:
             return
-        result.unstored_publication, totals = publication, result.totals
+        result.unstored_publication = publication
         await self._store_files(publication, result)
         result.unstored_publication, self._has_failed = None, False
         next_start = round_started_at + parent.policy.rounds.round_interval
@@ -195,7 +193,6 @@ class RoundDriver:
             publication.header_digest,
             start_delay=max(next_start - time.monotonic(), 0.0),
         )
-        head = msgspec.structs.replace(head, totals=totals.head if totals else msgspec.UNSET)
         is_due = is_switch_due(parent.policy, state, result.content.contributors.ready_proposals)
         await self._metadata.commit_version(
             basis, msgspec.structs.replace(head, is_switch_due=is_due)
@@ -212,9 +209,8 @@ class RoundDriver:
             logger.info("storing round %d again, because a replica has started", state.round)
 
     async def _store_files(self, publication: Publication, result: _RoundResult) -> None:
-        is_repeat, result.was_sent, totals = result.was_sent, True, result.totals
-        writes = [self._store.store_totals_files(totals.contents, is_repeat)] if totals else []
-        await asyncio.gather(self._store.store_blobs(publication.blobs, is_repeat), *writes)
+        is_repeat, result.was_sent = result.was_sent, True
+        await self._store.store_blobs(publication.blobs, is_repeat)
 
     async def _preload_updates(self) -> None:
         while True:

@@ -15,7 +15,6 @@ from fedspectra.protocol.limits import MAX_UPDATE_NORM
 from fedspectra.protocol.model import ValidationMetrics
 from fedspectra.protocol.signature import validate_signature
 from fedspectra.protocol.tensors import TensorLayout, decode_tensors, get_encoded_length
-from fedspectra.protocol.totals import validate_totals
 from fedspectra.protocol.wire import RejectedError, UpdateMetadata, decode_update_suffix
 
 _VALUE_TYPES = (np.float32, np.float16)
@@ -53,9 +52,7 @@ def validate_update(
     layout_digest, layout = layout.digest, layout.select_precision(body)
     if not body.startswith(layout.header) or len(body) < layout.byte_count:
         raise LayoutMismatchError(_describe_layout_mismatch(body, layout), body)
-    metadata, totals = decode_update_suffix(body[layout.byte_count :])
-    if totals:
-        validate_totals(totals)
+    metadata = decode_update_suffix(body[layout.byte_count :])
     if metadata.client_id != client_id:
         raise RejectedError(
             "forbidden",

@@ -10,10 +10,9 @@ import msgspec
 
 from fedspectra.coordinator.storage.disk import DIGEST_PATTERN, read_file
 from fedspectra.coordinator.storage.packs import PackDirectory
-from fedspectra.coordinator.storage.totals import read_totals_file
 from fedspectra.protocol.base import Digest, compute_digest
 from fedspectra.protocol.errors import StorageError
-from fedspectra.protocol.operator import BACKUP_BLOB_DIRECTORY, BACKUP_TOTALS_DIRECTORY
+from fedspectra.protocol.operator import BACKUP_BLOB_DIRECTORY
 from fedspectra.protocol.wire import Bridges, VersionHeader, decode_message
 
 _MAX_HEADER_BYTES = 4096
@@ -50,10 +49,6 @@ class StoredFiles:
             return content if content is not None and compute_digest(content) == digest else None
 
         return self._read_first_copy(read_copy)
-
-    def read_totals_file(self, name: str) -> bytes | None:
-        """Return the private file `name`, or None if no directory has it intact."""
-        return self._read_first_copy(lambda d: read_totals_file(d / BACKUP_TOTALS_DIRECTORY, name))
 
     def read_header(self, digest: Digest) -> VersionHeader | None:
         """Return the header with `digest`, or None if no directory has it intact."""

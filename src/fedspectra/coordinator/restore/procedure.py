@@ -30,7 +30,6 @@ from fedspectra.coordinator.storage.checkpoint import (
 )
 from fedspectra.coordinator.storage.disk import DiskStore
 from fedspectra.coordinator.storage.proofs import read_proofs
-from fedspectra.coordinator.storage.totals import decode_previous_name
 from fedspectra.pki.authority import read_authority_digest
 from fedspectra.protocol.base import Digest
 from fedspectra.protocol.errors import ConfigurationError, InputError, StorageError
@@ -105,7 +104,6 @@ async def restore_replica(
             return result
         disk = DiskStore(config.data_directory)
         _copy_versions(plan.point, files.add_bridges(plan.bridges), disk)
-        _copy_totals(plan.point, files, disk)
         config.configuration.write_file()
         change_digests = plan.summary.change_digests | {compute_change_digest(audit_record)}
         summary = plan.summary._replace(change_digests=change_digests, version_floor=version_floor)
@@ -236,24 +234,3 @@ def _copy_versions(point: RestorePoint, files: StoredFiles, disk: DiskStore) -> 
                 *(version, digest),
             )
             disk.record_loss(digest)
-
-
-def _copy_totals(point: RestorePoint, files: StoredFiles, disk: DiskStore) -> None:
-    """Copy the private files of `point` and the records before them, or else record their loss."""
-    visited_names, pending = set(), list(point.totals_files)
-    while pending:
-        if (name := pending.pop()) in visited_names:
-            continue
-        visited_names.add(name)
-        if (content := files.read_totals_file(name)) is None:
-            disk.record_loss(name)
-            continue
-        disk.write_totals_file(name, [content])
-        if name != point.disagreements_name:
-            pending += filter(None, [decode_previous_name(content)])
-    if disk.lost_names.intersection(point.totals_records):
-        logger.warning(
-            "the control totals of version %d are missing. Unless another replica has them, repeat "
-            "each `accept-baseline` of a reconciliation incident",
-            point.version,
-        )

@@ -8,7 +8,7 @@ from fedspectra.coordinator.pipeline.publication import (
     create_publication,
 )
 from fedspectra.coordinator.restore.record import RestoreRecord
-from fedspectra.coordinator.rounds.records import Head, Seal, TotalsHead
+from fedspectra.coordinator.rounds.records import Head, Seal
 from fedspectra.coordinator.storage.checkpoint import Amendment
 from fedspectra.coordinator.storage.replication import ReplicatedStore
 from fedspectra.protocol.manifest import Manifest
@@ -26,9 +26,6 @@ async def continue_restored_head(
         head = msgspec.structs.replace(head, pending_revocations=point.pending_revocations)
         if (counts := point.applied_acceptance_counts) is not None:
             head = msgspec.structs.replace(head, baseline_acceptance_counts=counts)
-        if point.totals_records:
-            totals = TotalsHead(point.totals_records, point.disagreements_name)
-            head = msgspec.structs.replace(head, totals=totals)
     for amendment in record.amendments:
         publication = await _create_amended_version(head, amendment, seal, store)
         await store.store_blobs(publication.blobs)

@@ -80,14 +80,6 @@ class Seal(Message, frozen=True, kw_only=True):
     suspended_clients: tuple[ClientId, ...] = ()
 
 
-class TotalsHead(Message, frozen=True):
-    """The names of the private files from which reconciliation continues."""
-
-    record_names: tuple[str, ...]
-    """Oldest first. The first has a checkpoint."""
-    disagreements_name: str | None = None
-
-
 class Head(Message, frozen=True, kw_only=True):
     """The latest committed version, and whether the next round is sealed."""
 
@@ -108,14 +100,5 @@ class Head(Message, frozen=True, kw_only=True):
     """Whether the policy's proposal applies as soon as the open round has no accepted update."""
     earlier_model_bytes: int = 0
     """The size of the largest model that a proposal has replaced."""
-    totals: TotalsHead | msgspec.UnsetType = msgspec.UNSET
-
-    @property
-    def totals_records(self) -> tuple[str, ...]:
-        return self.totals.record_names if self.totals else ()
-
-    @property
-    def totals_files(self) -> tuple[str, ...]:
-        """The names of all private files that the next round and the banks read."""
-        name = self.totals.disagreements_name if self.totals else None
-        return (*self.totals_records, name) if name else self.totals_records
+    totals: dict[str, object] | msgspec.UnsetType = msgspec.UNSET
+    """Only in the heads of earlier releases."""

@@ -236,6 +236,7 @@ def create_committed_head(
         header_digest=header_digest,
         start_delay=start_delay,
         seal=None,
+        totals=msgspec.UNSET,
         overdue_clients={
             client_id: overdue
             for client_id, overdue in overdue_clients.items()

@@ -5,18 +5,16 @@ checkpoint that another history replaces moves to `retired/`, and is never delet
 """
 
 import logging
-import re
 import time
 from pathlib import Path
 from typing import Literal, TypeVar
 
 import msgspec
+import xxhash
 
 from fedspectra.coordinator.etcd.status import RestoreSummary
 from fedspectra.coordinator.rounds.records import Head
 from fedspectra.coordinator.storage.disk import CHECKPOINT_FILE, DiskStore, read_file
-from fedspectra.coordinator.storage.totals import read_totals_file
-from fedspectra.detection.reconciliation.records import NAME_PATTERN
 from fedspectra.protocol.base import Digest, Message, compute_digest
 from fedspectra.protocol.errors import StorageError
 from fedspectra.protocol.model import ModelSpec
@@ -92,8 +90,6 @@ def create_restore_point(head: Head) -> RestorePoint:
         header_digest=head.header_digest,
         applied_acceptance_counts=counts,
         pending_revocations=tuple(sorted({*head.pending_revocations, *sealed_revocations})),
-        totals_records=head.totals_records,
-        disagreements_name=head.totals.disagreements_name if head.totals else None,
     )
 
 
@@ -139,8 +135,11 @@ def read_checkpoint(data_directory: Path) -> Checkpoint | None:
     if checkpoint := read_checkpoint_file(data_directory / CHECKPOINT_FILE):
         return checkpoint
     directory = data_directory / _HEAD_DIRECTORY
-    names = [path.name for path in directory.glob("*") if re.fullmatch(NAME_PATTERN, path.name)]
-    contents = filter(None, (read_totals_file(directory, name) for name in names))
+    contents = [
+        content
+        for path in directory.glob("[0-9]*-*")
+        if (content := read_file(path)) and path.name.endswith(xxhash.xxh3_128_hexdigest(content))
+    ]
     points = [decode_message(content, _HeadFile).point for content in contents]
     points.sort(key=lambda point: point.version, reverse=True)
     file = _read_checksummed_file(data_directory / _OPERATOR_STATE_FILE, _OperatorStateFile)

@@ -2,7 +2,7 @@
 
 `blobs/` holds the recent versions, each file named by its SHA-256 digest, and `packs/` the older
 ones. `segments/` holds the updates: each file is a concatenation of request bodies, whose offsets
-and checksums are in etcd. `totals/` holds the private files of reconciliation. `lost/` names the
+and checksums are in etcd. `lost/` names the
 committed files that no replica has. `checkpoint` is what a restore reads.
 """
 
@@ -10,9 +10,10 @@ import contextlib
 import logging
 import os
 import re
+import sys
 import time
 import uuid
-from collections.abc import Container, Iterable, Sequence
+from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from pathlib import Path
 
@@ -87,7 +88,6 @@ class DiskStore:
         self.timer = DiskTimer()
         self._blob_directory = data_directory / "blobs"
         self.segment_directory = data_directory / "segments"
-        self.totals_directory = data_directory / "totals"
         self.checkpoint_path = data_directory / CHECKPOINT_FILE
         self._lost_directory = data_directory / "lost"
         self._staging_directory = data_directory / "staging"
@@ -96,7 +96,6 @@ class DiskStore:
             self._blob_directory,
             data_directory / "packs",
             self.segment_directory,
-            self.totals_directory,
             self._lost_directory,
             self._staging_directory,
         )
@@ -109,7 +108,7 @@ class DiskStore:
         # Single files are deleted in favor of packs, whose renames a crash may have left unsynced.
         sync_directory(data_directory / "packs")
         self.packs = PackDirectory(data_directory / "packs")
-        for name in ("blobs", "packs", "segments", "totals", "staging"):
+        for name in ("blobs", "packs", "segments", "staging"):
             if (data_directory / name).stat().st_mode & 0o077:
                 (data_directory / name).chmod(0o700)
 
@@ -145,11 +144,6 @@ class DiskStore:
     def write_segment(self, name: str, parts: Sequence[Buffer]) -> None:
         """Store the concatenation of `parts` durably."""
         self._write_file(self.segment_directory / name, parts, may_be_torn=True)
-
-    def write_totals_file(self, name: str, parts: Sequence[Buffer]) -> None:
-        """Store the concatenation of `parts` durably."""
-        self._write_file(self.totals_directory / name, parts)
-        self._delete_loss_record(name)
 
     def write_checkpoint(self, parts: Sequence[Buffer]) -> None:
         """Replace the checkpoint durably with the concatenation of `parts`."""
@@ -237,10 +231,10 @@ class DiskStore:
         """Delete the segments of the rounds up to `last_round`."""
         _delete_numbered_files(self.segment_directory, last_round)
 
-    def delete_totals_files(self, last_version: int, kept_names: Container[str] = ()) -> None:
-        """Delete the private files of the versions up to `last_version`, except `kept_names`."""
-        for directory in (self.totals_directory, self._lost_directory):
-            _delete_numbered_files(directory, last_version, kept_names)
+    def delete_totals_files(self) -> None:
+        """Delete the row counts that earlier releases stored, and the records of their loss."""
+        for directory in (self._lost_directory.with_name("totals"), self._lost_directory):
+            _delete_numbered_files(directory, sys.maxsize)
 
     def delete_abandoned_files(self) -> None:
         """Delete the unfinished writes of earlier processes. The data directory must be locked."""
@@ -288,13 +282,11 @@ def _move_unless_exists(source: Path, target: Path) -> bool:
     return True
 
 
-def _delete_numbered_files(
-    directory: Path, last_number: int, kept_names: Container[str] = ()
-) -> None:
+def _delete_numbered_files(directory: Path, last_number: int) -> None:
     """Delete only files with this program's names, because `directory` may also have a user's."""
     try:
         for path in directory.glob("[0-9]*-*"):
-            is_candidate = re.fullmatch(SEGMENT_PATTERN, path.name) and path.name not in kept_names
+            is_candidate = re.fullmatch(SEGMENT_PATTERN, path.name)
             if is_candidate and int(path.name.partition("-")[0]) <= last_number:
                 path.unlink(missing_ok=True)
     except OSError as error:

@@ -16,8 +16,6 @@ from fedspectra.coordinator.storage.detector_states import recover_detector_stat
 from fedspectra.coordinator.storage.metadata import MetadataStore
 from fedspectra.coordinator.storage.packing import list_pack_ranges
 from fedspectra.coordinator.storage.replication import BlobNotFoundError, ReplicatedStore
-from fedspectra.coordinator.storage.totals import decode_previous_name
-from fedspectra.detection.reconciliation.records import RETAINED_VERSION_COUNT, get_file_version
 from fedspectra.protocol.base import Digest
 from fedspectra.protocol.errors import StorageError, UnavailableError
 from fedspectra.protocol.wire import VersionHeader, decode_message
@@ -39,7 +37,7 @@ _SEGMENT_CHECK_INTERVAL = 60.0
 
 
 class Recovery:
-    """Brings every version, the retained totals and a lasting round's segments to this disk."""
+    """Brings every version and a lasting round's segments to this disk."""
 
     def __init__(
         self,
@@ -56,8 +54,6 @@ class Recovery:
         self._loss_lock = asyncio.Lock()
         """Keeps one version from recording the loss of a state that another has recomputed."""
         self._verified_packs: set[Digest] = set()
-        self._previous_names: dict[str, str | None] = {}
-        """`TotalsRecord.previous_name` of each retained record that is verified or lost."""
         self._verified_bytes = 0
         self._scrub_index = 0
         self._round = 0
@@ -79,7 +75,6 @@ class Recovery:
         await self._metadata.write_barrier()
         await self._chain.wait_for_version(self._metadata.view.state.version)
         await self._recover_new_versions()
-        await self._recover_totals()
 
     async def run(self) -> None:
         """Recover and delete in the background, until cancelled."""
@@ -92,7 +87,6 @@ class Recovery:
                 self._delete_expired_files,
                 self._recover_round_segments,
                 self._recover_new_versions,
-                self._recover_totals,
                 self._scrub_versions,
             ):
                 try:
@@ -104,10 +98,8 @@ class Recovery:
         latest = self._chain.latest
         last_round = latest.header.round - latest.policy.rounds.payload_retention
         await asyncio.to_thread(self._store.disk.delete_segments, last_round)
-        last_version = latest.header.version - RETAINED_VERSION_COUNT
-        # After a restore that skips numbers, the pair state is in files of much lower versions.
-        kept_names = self._metadata.view.state.head.totals_files
-        await asyncio.to_thread(self._store.disk.delete_totals_files, last_version, kept_names)
+        if self._metadata.view.state.is_upgraded:
+            await asyncio.to_thread(self._store.disk.delete_totals_files)
 
     async def _recover_round_segments(self) -> None:
         state, now = self._metadata.view.state, time.monotonic()
@@ -223,39 +215,6 @@ class Recovery:
                 async with self._loss_lock:
                     if not (is_state and await recover_detector_state(self._store, header)):
                         await self._report_loss(digest, error)
-
-    async def _recover_totals(self) -> None:
-        """Verify or fetch the head's private files, and the retained records before them."""
-        head, previous_names = self._metadata.view.state.head, self._previous_names
-        pending, retained = list(head.totals_files), set()
-        while pending:
-            if (name := pending.pop()) in retained or self._is_expired(name):
-                continue
-            retained.add(name)
-            if name not in previous_names:
-                content = await self._recover_totals_file(name)
-                is_record = not (head.totals and name == head.totals.disagreements_name)
-                previous_names[name] = (
-                    await asyncio.to_thread(decode_previous_name, content)
-                    if content and is_record
-                    else None
-                )
-            pending += filter(None, [previous_names[name]])
-        self._previous_names = {name: previous_names[name] for name in retained}
-
-    async def _recover_totals_file(self, name: str) -> bytes | None:
-        try:
-            return await self._store.read_totals_file(name)
-        except BlobNotFoundError as error:
-            await self._metadata.write_barrier()  # The peers may have reached its expiry first.
-            if not self._is_expired(name):
-                await self._report_loss(name, error)
-            return None
-
-    def _is_expired(self, totals_name: str) -> bool:
-        head = self._metadata.view.state.head
-        age = head.header.version - get_file_version(totals_name)
-        return age >= RETAINED_VERSION_COUNT and totals_name not in head.totals_files
 
     async def _report_loss(self, name: str, error: BlobNotFoundError) -> None:
         logger.error("%s", error)

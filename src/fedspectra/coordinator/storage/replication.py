@@ -11,8 +11,6 @@ from fedspectra.coordinator.storage.disk import DiskStore, is_intact_segment
 from fedspectra.coordinator.storage.pack_format import is_intact_pack
 from fedspectra.coordinator.storage.peers import BlobNotFoundError as BlobNotFoundError
 from fedspectra.coordinator.storage.peers import PeerFiles
-from fedspectra.coordinator.storage.totals import read_totals_file
-from fedspectra.detection.reconciliation.records import is_intact_file
 from fedspectra.protocol.base import Buffer, Digest, compute_digest
 from fedspectra.protocol.errors import StorageError
 from fedspectra.protocol.wire import VersionHeader, decode_message
@@ -72,12 +70,6 @@ class ReplicatedStore:
         """
         await self._store_files("blobs", blobs, self.disk.write_blob, is_repeat)
 
-    async def store_totals_files(
-        self, contents: Mapping[str, bytes], is_repeat: bool = False
-    ) -> None:
-        """Like `store_blobs`, for the private files of reconciliation."""
-        await self._store_files("totals", contents, self.disk.write_totals_file, is_repeat)
-
     async def read_blob(self, digest: Digest, must_store: bool = False) -> bytes:
         """Return a blob, from a peer if the local copy is missing or damaged.
 
@@ -93,15 +85,6 @@ class ReplicatedStore:
             partial(self.disk.read_blob, digest),
             lambda content: compute_digest(content) == digest,
             write_copy,
-        )
-
-    async def read_totals_file(self, name: str) -> bytes:
-        """Return a private file. If the local copy is missing or damaged, recover it first."""
-        return await self._read_file(
-            f"/peer/totals/{name}",
-            partial(read_totals_file, self.disk.totals_directory, name),
-            partial(is_intact_file, name),
-            partial(self.disk.write_totals_file, name),
         )
 
     async def read_headers(self, digest: Digest, max_count: int) -> list[bytes]:

@@ -1,6 +1,6 @@
-"""The weighting process: `python -m fedspectra.coordinator.weighting SEGMENTS TOTALS`.
+"""The weighting process: `python -m fedspectra.coordinator.weighting SEGMENTS RELEASE`.
 
-SEGMENTS and TOTALS are the directories that it reads.
+SEGMENTS is the directory that it reads.
 It answers each request on stdin with one reply on stdout, and exits when stdin ends. It writes no
 file and holds only a cache, so the replica may replace it at any time.
 """
@@ -17,9 +17,7 @@ from fedspectra.coordinator.pipeline.publication import encode_contributors
 from fedspectra.coordinator.rounds.records import Seal
 from fedspectra.coordinator.storage.disk import SegmentReader
 from fedspectra.coordinator.weighting import messages
-from fedspectra.coordinator.weighting.reconciliation import ReconciliationCache
 from fedspectra.protocol.base import ClientId
-from fedspectra.protocol.kit import Enrollment
 from fedspectra.protocol.manifest import Contribution
 from fedspectra.protocol.tensors import get_encoded_length
 from fedspectra.protocol.wire import RELEASE, UpdateMetadata, decode_update_suffix, format_update_id
@@ -35,14 +33,8 @@ class _Round:
 
     _weights: RoundWeights
 
-    def __init__(
-        self,
-        segment_directory: Path,
-        start: messages.StartRound,
-        reconciliation: ReconciliationCache,
-    ) -> None:
+    def __init__(self, segment_directory: Path, start: messages.StartRound) -> None:
         self.start = start
-        self._reconciliation = reconciliation
         self._segment_directory = segment_directory
         self._contributions: dict[ClientId, Contribution] = {}
         self._weigher = RoundWeigher(
@@ -50,19 +42,16 @@ class _Round:
         )
 
     def add_updates(self, updates: list[messages.PendingUpdate]) -> set[str]:
-        contributions, totals_by_bank, damaged_segments = [], {}, set()
+        contributions, damaged_segments = [], set()
         reader = SegmentReader(self._segment_directory, (update.segment for update in updates))
         with contextlib.closing(reader):
             for update in updates:
                 if body := reader.read_update(update.segment, update.stored):
-                    metadata, totals = decode_update_suffix(body[get_encoded_length(body) :])
-                    if totals and update.is_reconciled:
-                        totals_by_bank[metadata.client_id] = totals
+                    metadata = decode_update_suffix(body[get_encoded_length(body) :])
                     contributions.append(_create_contribution(update, metadata))
                 else:
                     damaged_segments.add(update.segment)
         if not damaged_segments:
-            contributions = self._reconciliation.add_scores(contributions, totals_by_bank)
             self._contributions |= {each.client_id: each for each in contributions}
             self._weigher.score_contributions(contributions)
         return damaged_segments
@@ -83,14 +72,9 @@ class _Round:
             each.client_id: each.weight * each.clip_factor for each in self._weights.contributors
         }
 
-    def encode_weights(self, enrollments: dict[ClientId, Enrollment]) -> messages.EncodedWeights:
+    def encode_weights(self) -> messages.EncodedWeights:
         contributors = encode_contributors(self._weights.contributors)
-        totals = self._reconciliation.encode_round(
-            self.start.parent_version + 1,
-            self._weights.contributors,
-            enrollments,
-        )
-        return messages.EncodedWeights(contributors, self._weights.state, totals)
+        return messages.EncodedWeights(contributors, self._weights.state)
 
     def create_successor(self) -> "_Round":
         """Return the round that follows if this one commits and no client is revoked."""
@@ -100,7 +84,7 @@ class _Round:
             parent_version=self.start.parent_version + 1,
             revoked_clients=(),
         )
-        return _Round(self._segment_directory, start, self._reconciliation)
+        return _Round(self._segment_directory, start)
 
 
 def _create_contribution(update: messages.PendingUpdate, metadata: UpdateMetadata) -> Contribution:
@@ -121,34 +105,31 @@ def _create_contribution(update: messages.PendingUpdate, metadata: UpdateMetadat
         evidence=report.evidence,
         feed=report.feed,
         release=report.release,
+        counterparty_counts=report.counterparty_counts,
         ready_proposal=report.ready_proposal,
         holds_version=report.holds_version,
     )
 
 
-def serve_requests(segment_directory: Path, totals_directory: Path) -> None:
+def serve_requests(segment_directory: Path) -> None:
     """Answer requests until stdin ends."""
     decoder: msgspec.msgpack.Decoder[messages.Request] = msgspec.msgpack.Decoder(messages.Request)
     successor: _Round | None = None
-    reconciliation = ReconciliationCache(totals_directory)
     while prefix := sys.stdin.buffer.read(messages.LENGTH_PREFIX.size):
         match decoder.decode(sys.stdin.buffer.read(*messages.LENGTH_PREFIX.unpack(prefix))):
             case messages.StartRound() as start:
                 if successor is None or successor.start != start:
-                    successor = _Round(segment_directory, start, reconciliation)
+                    successor = _Round(segment_directory, start)
                 current, successor = successor, None
                 _send_reply(None)
-            case messages.LoadPairState(record_names):
-                _send_reply(reconciliation.start_round(record_names))
             case messages.AddUpdates(updates):
                 _send_reply(current.add_updates(updates))
             case messages.WeighUpdates(seal):
                 _send_reply(current.weigh_updates(seal))
-            case messages.EncodeWeights(enrollments):
-                _send_reply(current.encode_weights(enrollments))
+            case messages.EncodeWeights():
+                _send_reply(current.encode_weights())
                 # This overlaps the commit and the downloads.
                 successor = current.create_successor()
-                reconciliation.finish_round()
                 gc.collect()
 
 
@@ -159,11 +140,11 @@ def _send_reply(reply: object) -> None:
 
 if __name__ == "__main__":
     disable_path_interning()
-    if sys.argv[3:] != [RELEASE]:
+    if sys.argv[2:] != [RELEASE]:
         sys.exit(f"release {RELEASE} was installed over the running replica. Restart the replica.")
     # Ctrl-C reaches the whole process group, and the replica then ends this process.
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     signal.signal(signal.SIGPIPE, signal.SIG_DFL)
     gc.freeze()
     gc.set_threshold(_COLLECTION_THRESHOLD)
-    serve_requests(Path(sys.argv[1]), Path(sys.argv[2]))
+    serve_requests(Path(sys.argv[1]))

@@ -6,9 +6,7 @@ import msgspec
 
 from fedspectra.coordinator.pipeline.publication import EncodedContributors
 from fedspectra.coordinator.rounds.records import Seal, StoredUpdate
-from fedspectra.coordinator.storage.totals import TotalsFiles
 from fedspectra.protocol.base import ClientId, Message
-from fedspectra.protocol.kit import Enrollment
 from fedspectra.protocol.policy import Policy
 
 LENGTH_PREFIX = struct.Struct("<Q")
@@ -24,20 +22,12 @@ class StartRound(Message, frozen=True, kw_only=True, tag=True):
     """Where the JSON of an update starts."""
 
 
-class LoadPairState(Message, frozen=True, tag=True):
-    """Continue reconciliation from `record_names`. This follows each `StartRound`."""
-
-    record_names: tuple[str, ...]
-
-
 class PendingUpdate(Message, frozen=True, array_like=True):
     """An update that counts in the round, and that the process has not read yet."""
 
     segment: str
     stored: StoredUpdate
     account_count: int
-    is_reconciled: bool
-    """Whether the bank is in `list_members`. Otherwise its control totals are dropped."""
 
 
 class AddUpdates(Message, frozen=True, tag=True):
@@ -55,18 +45,15 @@ class WeighUpdates(Message, frozen=True, tag=True):
 class EncodeWeights(Message, frozen=True, tag=True):
     """Encode the result of the preceding `WeighUpdates`."""
 
-    enrollments: dict[ClientId, Enrollment]
-
 
 class EncodedWeights(Message, frozen=True):
     """The weighting's part of a version."""
 
     contributors: EncodedContributors
     detector_state: bytes
-    totals: TotalsFiles | None
 
 
-Request = StartRound | LoadPairState | AddUpdates | WeighUpdates | EncodeWeights
+Request = StartRound | AddUpdates | WeighUpdates | EncodeWeights
 
 
 def encode_frame(message: object) -> list[bytes]:

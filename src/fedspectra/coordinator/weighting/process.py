@@ -5,7 +5,6 @@ import contextlib
 import os
 import sys
 from asyncio.subprocess import PIPE, Process
-from collections.abc import Mapping
 from pathlib import Path
 from types import NoneType
 from typing import Self, TypeVar
@@ -16,7 +15,6 @@ from fedspectra.coordinator.rounds.records import Seal
 from fedspectra.coordinator.weighting import messages
 from fedspectra.protocol.base import ClientId
 from fedspectra.protocol.errors import UnavailableError
-from fedspectra.protocol.kit import Enrollment
 from fedspectra.protocol.wire import RELEASE
 
 Reply = TypeVar("Reply")
@@ -38,14 +36,13 @@ ones take a quarter of the weighting's time."""
 class WeightingProcess:
     """A child process that serves one request at a time, and is replaced after any failure."""
 
-    def __init__(self, segment_directory: Path, totals_directory: Path) -> None:
+    def __init__(self, segment_directory: Path) -> None:
         self._command = [
             sys.executable,
             "-P",
             "-m",
             __package__,
             str(segment_directory),
-            str(totals_directory),
             RELEASE,
         ]
         self._process: Process | None = None
@@ -63,10 +60,6 @@ class WeightingProcess:
         """Prepare a round. After any failure, this must be the next request."""
         await self._send_request(start, NoneType)
 
-    async def load_pair_state(self, record_names: tuple[str, ...]) -> set[str]:
-        """Load the pair state, or start with an empty one and return the unreadable records."""
-        return await self._send_request(messages.LoadPairState(record_names), set[str])
-
     async def add_updates(self, updates: list[messages.PendingUpdate]) -> set[str]:
         """Read and score `updates`, or add none and return the missing or damaged segments."""
         return await self._send_request(messages.AddUpdates(updates), set[str])
@@ -75,12 +68,9 @@ class WeightingProcess:
         """Return the coefficient of each added update in the sum: weight x clip factor."""
         return await self._send_request(messages.WeighUpdates(seal), dict[ClientId, float])
 
-    async def encode_weights(
-        self, enrollments: Mapping[ClientId, Enrollment]
-    ) -> messages.EncodedWeights:
+    async def encode_weights(self) -> messages.EncodedWeights:
         """Return the rest of the result of `weigh_updates`, which ends the round."""
-        request = messages.EncodeWeights(dict(enrollments))
-        weights = await self._send_request(request, messages.EncodedWeights)
+        weights = await self._send_request(messages.EncodeWeights(), messages.EncodedWeights)
         self._max_idle_count = _MAX_IDLE_SAMPLE_COUNT
         return weights
 

@@ -1,4 +1,4 @@
-"""The statistics that the coordinator computes from control totals."""
+"""The statistics that a bank computes from its counterparties' row counts."""
 
 from functools import partial
 

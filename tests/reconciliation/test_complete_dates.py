@@ -6,9 +6,9 @@ import pytest
 
 from fedspectra.graph.build import build_graph
 from fedspectra.graph.store import GraphStore
-from fedspectra.signature.totals import build_timeline
+from fedspectra.reconciliation.timeline import build_timeline
 from fedspectra.tables import BankSource
-from tests.support.signature.totals import ACCOUNTS, create_rows
+from tests.support.counted_rows import ACCOUNTS, create_rows
 
 TODAY = 20_000
 

@@ -2,11 +2,9 @@
 
 import pytest
 
-from fedspectra.detection.reconciliation.reconciler import create_round_input
-from fedspectra.detection.reconciliation.reports import BankTotals
 from fedspectra.protocol.incident import Incident
-from tests.support.detection.reconciliation.interruptions import MIDNIGHT, DailyNetwork
-from tests.support.detection.reconciliation.network import Network, Rounds
+from fedspectra.reconciliation.incidents import summarize_incidents
+from tests.support.reconciliation import MIDNIGHT, DailyNetwork, Rounds
 
 
 @pytest.mark.parametrize("last_step", [MIDNIGHT + 72, MIDNIGHT + 84])
@@ -25,12 +23,8 @@ def test_incident_closes_with_the_snapshot_that_appends_the_missing_rows(last_st
 
 def test_stale_incident_explains_missing_rows_only_at_a_bank_with_slots():
     stale = Incident(kind="stale", rate=1.0, evidence={}, first_snapshot=1, opened_version=1)
-    totals = {
-        "timed": BankTotals(1, Network().create_totals(0, 1, False)),
-        "dated": BankTotals(1, DailyNetwork(0).create_totals(0, 1, False)),
-    }
-    signs = create_round_input(1, totals, {}, dict.fromkeys(totals, (stale,))).fault_signs
-    assert signs["timed"].has_missing_rows and not signs["dated"].has_missing_rows
+    assert summarize_incidents([stale], has_slots=True).open_signs == (True, False)
+    assert summarize_incidents([stale], has_slots=False).open_signs == (False, False)
 
 
 @pytest.mark.parametrize("lost_slot_count", [10, 14, 18, 24])

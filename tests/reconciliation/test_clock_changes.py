@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from tests.support.detection.reconciliation.network import Network, Rounds
+from tests.support.reconciliation import Network, Rounds
 
 
 def create_network(seed, share, step_count):

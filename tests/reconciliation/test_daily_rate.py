@@ -2,8 +2,7 @@
 
 import pytest
 
-from tests.support.detection.reconciliation.interruptions import MIDNIGHT, DailyNetwork
-from tests.support.detection.reconciliation.network import Rounds
+from tests.support.reconciliation import MIDNIGHT, DailyNetwork, Rounds
 
 
 @pytest.mark.parametrize("is_stream", [True, False])

@@ -1,10 +1,11 @@
 """Nothing that happens during a drop makes the drop a bank's baseline."""
 
-import pytest
-from msgspec.structs import replace
+from dataclasses import replace
 
-from tests.support.detection.reconciliation.interruptions import MIDNIGHT, DailyNetwork
-from tests.support.detection.reconciliation.network import Network, Rounds
+import numpy as np
+import pytest
+
+from tests.support.reconciliation import MIDNIGHT, DailyNetwork, Network, Rounds
 
 FIX_STEP = 72
 
@@ -14,12 +15,12 @@ class ChannelNetwork(Network):
 
     channel_banks = frozenset()
 
-    def create_totals(self, bank, step, with_history):
-        totals = super().create_totals(bank, step, with_history)
-        series = {name: getattr(totals, name) for name in ("slots", "half_hours")}
-        if bank in self.channel_banks:
-            series = {k: v and replace(v, instant_counts=v.counts) for k, v in series.items()}
-        return replace(totals, **series)
+    def create_counts(self, bank, step):
+        counts = super().create_counts(bank, step)
+        if bank not in self.channel_banks:
+            return counts
+        slots = replace(counts.slots, values=np.tile(counts.slots.values, (1, 2, 1)))
+        return replace(counts, slots=slots, recount_serial=1)
 
 
 def start_drop(seed, channel_banks=()):
@@ -31,11 +32,10 @@ def start_drop(seed, channel_banks=()):
 
 def run_revocation(rounds, steps):
     """Run `steps` without b01, and enroll it again."""
-    members = rounds.network.members
     rounds.state = rounds.state.revoke_banks(["b01"], rounds.version + 1)
-    rounds.network.enrolled = {name: codes for name, codes in members.items() if name != "b01"}
+    rounds.revoked_ids = {"b01"}
     rounds.run_steps(steps, lambda bank, step: bank != 1)
-    rounds.network.enrolled = None
+    rounds.revoked_ids = set()
 
 
 @pytest.mark.parametrize("seed", range(2))
@@ -45,7 +45,8 @@ def test_flagged_bank_keeps_its_baseline_when_it_maps_or_unmaps_its_channel(seed
     network.channel_banks ^= {1}
     ((name, (incident,)),) = rounds.run_steps(range(24, 130)).incidents.items()
     assert name == "b01" and FIX_STEP < incident.closed_version < 90
-    assert rounds.reconciler.state.has_channel[1] == (1 in network.channel_banks)
+    uses_channel = rounds.reconcilers[name]._slot_scorer._fit.is_instant.any()
+    assert uses_channel == (1 in network.channel_banks and len(network.channel_banks) > 1)
 
 
 @pytest.mark.parametrize("seed", range(2))

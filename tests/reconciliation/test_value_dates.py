@@ -3,8 +3,8 @@ import polars as pl
 import pytest
 
 from fedspectra.graph.build import build_graph
-from fedspectra.signature.totals import build_timeline
-from tests.support.signature.totals import ACCOUNTS, create_rows
+from fedspectra.reconciliation.timeline import build_timeline
+from tests.support.counted_rows import ACCOUNTS, create_rows
 
 TODAY = 20_000
 

@@ -1,19 +1,16 @@
 """Files in the layout of IBM's AMLworld, whose ids are unique only within a bank."""
 
 import shutil
-from dataclasses import replace
 
 import numpy as np
 import polars as pl
 
 from fedspectra.client.scored_graphs import ScoredGraphs
-from fedspectra.client.totals import create_totals
-from fedspectra.detection.reconciliation.reports import BankTotals
 from fedspectra.protocol.kit import Enrollment
-from fedspectra.protocol.totals import list_members
+from fedspectra.reconciliation.counting import RowCounter
 from fedspectra.tables import BankSource
 from tests.support.client.bank_files import BankFiles
-from tests.support.detection.reconciliation.network import Network, Rounds
+from tests.support.reconciliation import Network, Rounds
 
 CODES = ("010", "03208", "001", "012")
 COLUMNS = {
@@ -26,7 +23,7 @@ COLUMNS = {
 }
 
 
-def test_drop_is_found_and_a_lost_state_directory_changes_no_total(tmp_path):
+def test_drop_is_found_and_a_lost_state_directory_changes_no_count(tmp_path):
     files, rng, row_count = BankFiles(tmp_path / "template"), np.random.default_rng(0), 20_000
     accounts = files.accounts.with_columns(account_id=pl.format("8000E{}A", pl.int_range(pl.len())))
     times = pl.from_epoch(pl.Series(1_662_000_000 + 30 * np.arange(row_count)))
@@ -38,10 +35,12 @@ def test_drop_is_found_and_a_lost_state_directory_changes_no_total(tmp_path):
     )
     rounds = Rounds(network := Network((1,) * len(CODES), step_count=0))
     codes = dict(zip(network.ids, CODES, strict=True))
-    network.members = list_members(
-        {name: Enrollment(1, "", bank_codes=(code,)) for name, code in codes.items()}
-    )
-    version = replace(files.create_version(0), members=network.members)
+    names = {
+        code: name
+        for name in codes
+        for code in Enrollment(1, "", bank_codes=(codes[name],)).list_codes(name)
+    }
+    version = files.create_version(0)
 
     def ingest_bank(name):
         rows = ledger.filter(pl.any_horizontal(pl.col("payer", "payee") == codes[name]))
@@ -54,7 +53,11 @@ def test_drop_is_found_and_a_lost_state_directory_changes_no_total(tmp_path):
         source = BankSource(accounts=accounts_path, transfers=transfers_path, columns=COLUMNS)
         graphs.ingest_snapshot(source, version)
         assert graphs.current.graph.node_count > 3 * len(accounts)
-        return BankTotals(1, create_totals(graphs.current, version, name))
+        graph, timeline = graphs.current.graph, graphs.current.derived.timeline
+        code_names = [
+            None if names.get(code) == name else names.get(code) for code in graph.bank_codes
+        ]
+        return RowCounter().count_rows(graph, timeline, code_names)
 
     sent = {name: ingest_bank(name) for name in codes}
     rounds.run_round(sent)
@@ -62,4 +65,4 @@ def test_drop_is_found_and_a_lost_state_directory_changes_no_total(tmp_path):
     ((name, (incident,)),) = rounds.incidents.items()
     assert (name, incident.kind, round(incident.rate, 1)) == ("b01", "drop", 0.1)
     shutil.rmtree(tmp_path / "b01")
-    assert ingest_bank("b01") == sent["b01"]
+    np.testing.assert_array_equal(ingest_bank("b01").days.values, sent["b01"].days.values)

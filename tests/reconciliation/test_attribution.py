@@ -1,13 +1,12 @@
 import re
+from dataclasses import replace
 
 import numpy as np
 import pytest
 
 from fedspectra.detection.reconciliation.diagnosis import describe_disagreement
-from fedspectra.detection.reconciliation.disagreements import list_disagreements
-from fedspectra.detection.reconciliation.reports import BankTotals
-from fedspectra.protocol.totals import CREDIT, DEBIT
-from tests.support.detection.reconciliation.network import FIRST_SLOT, START, Network, Rounds
+from fedspectra.reconciliation.series import CREDIT, DEBIT
+from tests.support.reconciliation import FIRST_SLOT, START, Network, Rounds
 
 
 @pytest.mark.parametrize(
@@ -105,7 +104,9 @@ def test_flagged_bank_alone_has_disagreements():
     network = Network(step_count=30)
     network.counts[START + 12 :, 3, CREDIT, 4:] //= 2
     rounds = Rounds(network).run_steps()
-    ((name, listed),) = list_disagreements(rounds.reconciler.state).items()
+    ((name, listed),) = [
+        (k, v.disagreements) for k, v in rounds.findings.items() if v.disagreements
+    ]
     start_time = (FIRST_SLOT + START + 12) * 300
     assert name == "b03"
     assert {each.counterparty for each in listed} == set(network.ids[4:])
@@ -127,7 +128,7 @@ def test_full_window_is_flagged_in_its_first_round_and_released_by_a_corrected_e
 
     def export_windows(snapshot, accepted=()):
         sent = {
-            name: BankTotals(snapshot, network.create_totals(bank, 0, with_history=True))
+            name: replace(network.create_counts(bank, 0), snapshot=snapshot)
             for bank, name in enumerate(network.ids)
         }
         rounds.run_round(sent, accepted)

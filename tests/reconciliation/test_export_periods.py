@@ -2,8 +2,7 @@
 
 import pytest
 
-from fedspectra.detection.reconciliation.reports import BankTotals
-from tests.support.detection.reconciliation.network import Network, Rounds
+from tests.support.reconciliation import Network, Rounds
 
 ONSET_STEP = 36
 
@@ -17,10 +16,7 @@ def run_exports(network, periods, is_subject_first):
             for bank, (name, period) in enumerate(zip(network.ids, periods, strict=True)):
                 has_step = is_complete or (bank == 1) == is_subject_first
                 exported = max(step - (not has_step), 0) // period * period
-                entry = rounds.entries.get(name)
-                needs_history = not entry or entry.needs_history or entry.needs_days
-                totals = network.create_totals(bank, exported, needs_history)
-                sent[name] = BankTotals(exported + 1, totals)
+                sent[name] = network.create_counts(bank, exported)
             rounds.run_round(sent)
     return rounds
 

@@ -1,4 +1,4 @@
-"""Helpers that test_totals.py shares with other tests."""
+"""Transfers between a few banks, for the tests of counting."""
 
 import numpy as np
 import polars as pl
