@@ -24,6 +24,7 @@ def main() -> None:
     parser.add_argument(
         "--parts-only", action="store_true", help="day: stop after the pass and the ordinary parts"
     )
+    parser.add_argument("--pause", type=float, default=1.0, help="day: seconds between two parts")
     arguments = parser.parse_args()
     if arguments.quick:
         arguments.accounts, arguments.parts = 400_000, 8
@@ -43,6 +44,7 @@ def main() -> None:
             "day": partial(
                 measure_day,
                 round_interval=arguments.round_interval,
+                pause_seconds=arguments.pause,
                 is_last=not arguments.parts_only,
             ),
             "peer": compare_with_peer,

@@ -16,17 +16,21 @@ from benchmarks.live_scores.running_bank import CLIENT_SETTINGS, run_bank
 from fedspectra.client.scoring.directory import SHARD_COUNT
 
 _PEAK_ROW_COUNT = 2_400_000
-_PAUSE_SECONDS = 1.0
-"""From the publication of one part's scores to the next part."""
 _HEALTHY_PART_COUNT = 2
 _PREDICT_PART_INDEX = 30
 
 
 def measure_day(
-    feed: PartFeed, part_count: int, round_interval: float = 10.0, *, is_last: bool = True
+    feed: PartFeed,
+    part_count: int,
+    round_interval: float,
+    pause_seconds: float,
+    *,
+    is_last: bool = True,
 ) -> dict:
     """Deliver `part_count` more parts, and return the figures of all parts so far.
 
+    Each part comes `pause_seconds` after the scores of the one before.
     If `is_last`, a `predict`, an `explain`, a corrected part and a peak part follow.
     """
     first_index, launched_at = feed.count_delivered_parts(), time.monotonic()
@@ -45,7 +49,7 @@ def measure_day(
         bank.time_pass(version, at + seconds)
         started_at, start_position, prediction = time.monotonic(), bank.read_position(), None
         for index in range(first_index, first_index + part_count):
-            time.sleep(_PAUSE_SECONDS)
+            time.sleep(pause_seconds)
             if index == _PREDICT_PART_INDEX:
                 output = ("--output", bank.directory / "all.parquet")
                 prediction = pool.submit(bank.time_command, "predict_all", "predict", *output)

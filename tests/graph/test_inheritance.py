@@ -18,7 +18,9 @@ def describe_stored_version(bank, version):
 
 
 def hide_rows(bank, snapshot):
-    rows = bank.generator.choice(snapshot.row_count, 20, replace=False).astype(np.uint32)
+    """Hide the rows with a low amount, and a few others that differ between snapshots."""
+    others = bank.generator.choice(snapshot.row_count, bank.generator.choice([0, 20]))
+    rows = np.append(np.flatnonzero(snapshot.get_column("amount") < 0.3), others)
     return snapshot.with_overlay(Overlay(rows))
 
 

@@ -79,17 +79,6 @@ class AppliedOverlay:
             adjacency = adjacency.append_segment(Segment(len(column), index, times, max_times))
         return adjacency
 
-    def update_adjacency(
-        self, direction: Direction, earlier: Adjacency, changed_nodes: list[NDArray[np.uint32]]
-    ) -> Adjacency:
-        """Return `build_adjacency(direction)` for an overlay without added rows.
-
-        Only `changed_nodes` may hide other positions of their rows than they do in `earlier`.
-        """
-        adjacency = self._snapshot.build_adjacency(direction)
-        nodes = list_distinct_nodes(changed_nodes, len(self.node_keys))
-        return adjacency.hide_rows(self._is_hidden, nodes, len(self.node_keys), earlier)
-
     @cached_property
     def _is_hidden(self) -> NDArray[np.uint32]:
         """A bit for each row."""

@@ -219,7 +219,9 @@ class Graph:
             name, adjacency = ENDPOINT_COLUMNS[direction], earlier._adjacencies.get(direction)
             endpoints = [getattr(each, name) for each in changes]
             if changes and self.overlay and earlier.overlay and adjacency:
-                updated = self.overlay.update_adjacency(direction, adjacency, endpoints[1:])
+                updated = self.storage.build_adjacency(direction).toggle_rows(
+                    adjacency, endpoints[1], (endpoints[2], changes[2].row), self.node_count
+                )
                 self._adjacencies.setdefault(direction, updated)
             adjacency = self._get_adjacency(direction)
             if changes and (degrees := earlier._degrees.get(direction)) is not None:

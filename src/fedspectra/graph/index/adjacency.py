@@ -13,11 +13,13 @@ from numpy.typing import NDArray
 
 from fedspectra.arrays import Float64Array, UInt32Array
 from fedspectra.graph.index.newest import Newest, ScanCache, create_scan_cache, find_newest
+from fedspectra.graph.index.node_set import list_distinct_nodes
 from fedspectra.graph.index.row_index import RowIndex
-from fedspectra.graph.index.scans import copy_rows, count_kept_rows, replace_entries
+from fedspectra.graph.index.scans import copy_rows, count_kept_rows, update_entries
 from fedspectra.graph.index.selection import (
     ARRAY_COUNT,
     SegmentTable,
+    find_positions,
     find_ranges,
     find_rows,
     select_rows,
@@ -64,16 +66,12 @@ class Adjacency:
         return AdjacencyTables(self._table, self._removal_table, self._scan_cache)
 
     def hide_rows(
-        self,
-        is_hidden: UInt32Array,
-        nodes: UInt32Array | range,
-        node_count: int,
-        earlier: "Adjacency | None" = None,
+        self, is_hidden: UInt32Array, nodes: UInt32Array | range, node_count: int
     ) -> "Adjacency":
         """Return these segments without the rows that have a bit in `is_hidden`.
 
         The index of the ascending `nodes` is read once, in order, and only the bits are read at
-        random. Every other node has no hidden row, or hides the same positions as in `earlier`.
+        random. Every other node has no hidden row.
         """
         offsets = np.zeros(node_count + 1, np.uint32)
 
@@ -85,14 +83,34 @@ class Adjacency:
             return kept_counts
 
         kept_counts = run_in_parallel(scan_nodes, len(nodes), chunk_size=_CHUNK_NODE_COUNT)
-        entries = concatenate_words(kept_counts)
-        if earlier and (removal := earlier._removal):
-            changed_nodes = np.asarray(nodes, np.uint32)
-            entries = replace_entries(
-                removal.offsets, removal.rows, changed_nodes, entries, offsets
-            )
-        else:
-            np.cumsum(offsets, out=offsets)
+        np.cumsum(offsets, out=offsets)
+        return Adjacency(self.segments, RowIndex(None, offsets, concatenate_words(kept_counts)))
+
+    def toggle_rows(
+        self,
+        earlier: "Adjacency",
+        expired_nodes: UInt32Array,
+        toggled: tuple[UInt32Array, UInt32Array],
+        node_count: int,
+    ) -> "Adjacency":
+        """Return these segments without the hidden rows of `earlier`, after a change.
+
+        `expired_nodes` has the node of each row that has expired since. `toggled` are the nodes and
+        the rows that only one of the two hides. No other row of a hub is read.
+        """
+        nodes, rows = toggled
+
+        def locate_chunk(start: int, stop: int) -> NDArray[np.int64]:
+            positions = find_positions(nodes[start:stop], rows[start:stop], self._table)
+            return nodes[start:stop].astype(np.int64) << 32 | positions
+
+        toggles = np.concatenate(run_in_parallel(locate_chunk, len(rows) or 1, chunk_size=1 << 13))
+        old = earlier._removal or RowIndex(None, np.zeros(1, np.uint32), rows[:0])
+        changed = list_distinct_nodes((expired_nodes, nodes), node_count)
+        offsets = np.empty(node_count + 1, np.uint32)
+        entries = update_entries(
+            old.offsets, old.rows, changed, np.sort(expired_nodes), np.sort(toggles), offsets
+        )
         return Adjacency(self.segments, RowIndex(None, offsets, entries))
 
     def append_segment(self, segment: Segment) -> "Adjacency":

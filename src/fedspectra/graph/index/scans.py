@@ -3,7 +3,7 @@
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.arrays import UInt32Array
+from fedspectra.arrays import Int64Array, UInt32Array
 from fedspectra.graph.index.selection import ROWS, SegmentTable, find_ranges
 from fedspectra.kernels.compilation import compile_inline_kernel, compile_kernel
 from fedspectra.kernels.memory import prefetch, view_words
@@ -73,31 +73,49 @@ def count_kept_rows(
 
 
 @compile_kernel
-def replace_entries(
+def update_entries(
     old_offsets: UInt32Array,
     old_entries: UInt32Array,
     nodes: UInt32Array,
-    new_entries: UInt32Array,
+    expired_nodes: UInt32Array,
+    toggles: Int64Array,
     offsets: UInt32Array,
 ) -> UInt32Array:
-    """Return the entries of a dense index in which the ascending `nodes` get `new_entries`.
+    """Return the entries of a dense index of hidden rows after a change, and fill its `offsets`.
 
-    `offsets[1 + node]` has the entry count of each of `nodes`, and becomes the result's offsets.
+    Args:
+        nodes: The distinct nodes of the next two arguments. All three ascend.
+        expired_nodes: The node of each expired row.
+        toggles: `node << 32 | position` of each row that has become hidden or visible.
     """
-    entries = np.empty(len(old_entries) + len(new_entries), np.uint32)
-    end = new_start = first = 0
+    entries = np.empty(len(old_entries) + len(toggles), np.uint32)
+    end = first = expired = toggle = 0
     old_node_count = len(old_offsets) - 1
     for index in range(len(nodes) + 1):
-        # The unchanged nodes `first:last` move as one block.
-        last = int(np.int64(nodes[index])) if index < len(nodes) else len(offsets) - 1
-        bounds = old_offsets[min(first, old_node_count) : min(last, old_node_count) + 1]
+        # The unchanged nodes `first:node` move as one block.
+        node = int(np.int64(nodes[index])) if index < len(nodes) else len(offsets) - 1
+        bounds = old_offsets[min(first, old_node_count) : min(node, old_node_count) + 1]
         _copy_words(bounds, np.uint32(end - np.int64(bounds[0])), offsets[first:])
         end += _copy_words(old_entries[bounds[0] : bounds[-1]], np.uint32(0), entries[end:])
-        offsets[first + len(bounds) : last + 1] = end
-        if index < len(nodes):
-            replacement = new_entries[new_start : new_start + offsets[last + 1]]
-            end += _copy_words(replacement, np.uint32(0), entries[end:])
-            new_start, first = new_start + len(replacement), last + 1
+        offsets[first + len(bounds) : node + 1] = end
+        first, start, first_expired = node + 1, end, expired
+        while expired < len(expired_nodes) and expired_nodes[expired] == node:
+            expired += 1
+        old = old_entries[bounds[-1] : old_offsets[min(node + 1, old_node_count)]]
+        for rank in range(len(old) + 1):
+            # A node's i-th hidden row has the position `entry + i`. The last step adds no row.
+            position = (
+                old[rank] + rank - (expired - first_expired) if rank < len(old) else 2**32 - 1
+            )
+            is_hidden = position >= 0 and rank < len(old)
+            while toggle < len(toggles) and toggles[toggle] <= (node << 32) + position:
+                if toggles[toggle] == (node << 32) + position:
+                    is_hidden = False
+                else:
+                    entries[end], end = (toggles[toggle] & 0xFFFFFFFF) - (end - start), end + 1
+                toggle += 1
+            if is_hidden:
+                entries[end], end = position - (end - start), end + 1
     return entries[:end]
 
 

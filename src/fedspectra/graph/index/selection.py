@@ -178,6 +178,22 @@ def find_ranges(nodes: UInt32Array, segments: SegmentTable) -> NDArray[np.int64]
 
 
 @compile_kernel
+def find_positions(
+    nodes: UInt32Array, rows: UInt32Array, segments: SegmentTable
+) -> NDArray[np.int64]:
+    """Return the position of each of `rows` among all unexpired rows of its node in `nodes`."""
+    ranges, positions = find_ranges(nodes, segments), np.zeros(len(nodes), np.int64)
+    for segment in range(len(ranges)):
+        stored, first_row = view_words(segments.arrays[segment, ROWS]), segments.first_rows[segment]
+        for index, row in enumerate(rows):
+            start, stop = ranges[segment, index, 0], ranges[segment, index, 1]
+            if row - first_row < len(stored):
+                stop = _search_sorted(stored, start, stop, row - first_row)
+            positions[index] += stop - start
+    return positions
+
+
+@compile_kernel
 def sum_ranges(ranges: NDArray[np.int64], removed_ranges: NDArray[np.int64]) -> NDArray[np.int64]:
     degrees = np.zeros(ranges.shape[1], np.int64)
     for sign, table in ((1, ranges), (-1, removed_ranges)):
