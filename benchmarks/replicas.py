@@ -9,8 +9,8 @@ import msgspec
 
 from fedspectra.coordinator.config import GENESIS_FILE, read_genesis
 from fedspectra.coordinator.etcd.binary import find_etcd_binary
-from fedspectra.coordinator.storage.pack_format import FRAME_BYTES, encode_frame, encode_pack
 from fedspectra.coordinator.storage.packing import group_blobs
+from fedspectra.protocol.pack_format import FRAME_BYTES, encode_frame, encode_pack
 from fedspectra.protocol.wire import VersionHeader
 
 

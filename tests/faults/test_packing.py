@@ -3,7 +3,7 @@
 import zipfile
 from random import Random
 
-from fedspectra.coordinator.storage.pack_format import is_intact_pack
+from fedspectra.protocol.pack_format import is_intact_pack
 from tests.faults.cluster import ClusterSettings, run_cluster, verify_versions
 from tests.faults.injection.catalog import inject_fault
 from tests.faults.injection.crashes import reach_failpoint

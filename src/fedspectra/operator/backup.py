@@ -18,10 +18,13 @@ from fedspectra.protocol.errors import InputError, StorageError, VerificationErr
 from fedspectra.protocol.operator import (
     BACKUP_BLOB_DIRECTORY,
     BACKUP_FILE,
+    BACKUP_PACK_DIRECTORY,
     PREVIOUS_BACKUP_FILE,
     Backup,
     read_backup,
 )
+from fedspectra.protocol.pack_format import DIGEST_BYTES, PackIndex, is_intact_pack
+from fedspectra.protocol.packs import PackDirectory
 from fedspectra.protocol.wire import RejectedError, VersionHeader, decode_message
 from fedspectra.system.files import create_directory, try_lock_file, write_atomically
 
@@ -57,13 +60,18 @@ async def write_backup(operator: OperatorClient, directory: Path) -> BackupResul
                 f"{directory} has {loss}, which the cluster lacks. The backup is unchanged. If the "
                 "cluster has lost data, restore this backup. Otherwise pass a new directory."
             )
-        missing_names = await _copy_versions(operator, backup, directory / BACKUP_BLOB_DIRECTORY)
+        for name in (BACKUP_BLOB_DIRECTORY, BACKUP_PACK_DIRECTORY):
+            create_directory(directory / name)
+        packs = await asyncio.to_thread(PackDirectory, directory / BACKUP_PACK_DIRECTORY)
+        blob_directory = directory / BACKUP_BLOB_DIRECTORY
+        missing_names = await _copy_versions(operator, backup, blob_directory, packs)
         if (signed := operator.configuration.signed).signature:
             write_atomically(directory / CONFIGURATION_FILE, msgspec.json.encode(signed))
         if previous and previous != backup:
             content = (directory / BACKUP_FILE).read_bytes()
             write_atomically(directory / PREVIOUS_BACKUP_FILE, content)
         write_atomically(directory / BACKUP_FILE, msgspec.json.encode(backup))
+        await asyncio.to_thread(_delete_packed_blobs, blob_directory, packs)
     return BackupResult(backup, missing_names)
 
 
@@ -114,9 +122,20 @@ async def _describe_loss(operator: OperatorClient, previous: Backup, backup: Bac
     return next((f"the audit record '{each.action} {each.subject}'" for each in lost_records), None)
 
 
-async def _copy_versions(operator: OperatorClient, backup: Backup, directory: Path) -> list[Digest]:
-    """Copy the blobs of each version, and return those that every replica has lost."""
-    create_directory(directory)
+async def _copy_versions(
+    operator: OperatorClient, backup: Backup, directory: Path, packs: PackDirectory
+) -> list[Digest]:
+    """Copy each version, in a pack if it has one. Return the blobs that every replica has lost."""
+    offered_names = await operator.list_packs()
+
+    async def copy_pack(name: Digest) -> PackIndex | None:
+        if name not in packs.intact_names or await asyncio.to_thread(packs.is_damaged, name):
+            content = await operator.get_pack(name) if name in offered_names else None
+            if content is None or not await asyncio.to_thread(is_intact_pack, name, content):
+                return None
+            await asyncio.to_thread(write_atomically, packs.path / name, content)
+            packs.index_packs(name)
+        return packs.read_index(name)
 
     async def copy_blob(digest: Digest) -> bytes:
         path = directory / digest
@@ -129,6 +148,9 @@ async def _copy_versions(operator: OperatorClient, backup: Backup, directory: Pa
     header_digest: Digest | None = backup.header_digest
     missing_digests = set[Digest]()
     while header_digest is not None:
+        if index := await copy_pack(header_digest):
+            header_digest = head.resolve_ancestor(index.parent_header_digest)
+            continue
         header = decode_message(await copy_blob(header_digest), VersionHeader)
         digests = header.blob_digests
         results = await asyncio.gather(*(_copy_if_stored(copy_blob(each)) for each in digests))
@@ -144,6 +166,16 @@ async def _copy_versions(operator: OperatorClient, backup: Backup, directory: Pa
             )
         header_digest = head.resolve_ancestor(header.parent_header_digest)
     return sorted(missing_digests)
+
+
+def _delete_packed_blobs(directory: Path, packs: PackDirectory) -> None:
+    """Delete the single files that a pack returns intact. Each frame is decompressed once."""
+    names = {path.name for path in directory.iterdir()}
+    for pack_name in [*packs.intact_names]:
+        for frame in index.frames if (index := packs.read_index(pack_name)) else ():
+            for digest in names.intersection(frame.digests.hex(" ", DIGEST_BYTES).split()):
+                if packs.read_blob(digest) is not None:
+                    (directory / digest).unlink(missing_ok=True)
 
 
 async def _copy_if_stored(copy: Awaitable[object]) -> bool:

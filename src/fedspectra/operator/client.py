@@ -34,7 +34,13 @@ from fedspectra.protocol.operator import (
 )
 from fedspectra.protocol.policy import Policy
 from fedspectra.protocol.status import ClusterStatus
-from fedspectra.protocol.wire import SIGNATURE_HEADER, SignedHeader, VersionHeader, decode_reply
+from fedspectra.protocol.wire import (
+    SIGNATURE_HEADER,
+    RejectedError,
+    SignedHeader,
+    VersionHeader,
+    decode_reply,
+)
 from fedspectra.transport import Transport
 
 Reply = TypeVar("Reply")
@@ -118,6 +124,24 @@ class OperatorClient:
         if compute_digest(content) != digest:
             raise VerificationError(f"blob {digest} arrived with digest {compute_digest(content)}")
         return content
+
+    async def get_ancestors(self, digest: Digest) -> dict[Digest, bytes]:
+        """Return, by digest, the header `digest` and some of its ancestors, or none of them."""
+        headers = (await self._request_bytes(f"/v1/headers/{digest}")).splitlines()
+        return {compute_digest(each): each for each in headers}
+
+    async def list_packs(self) -> set[Digest]:
+        """Return the names of one replica's intact packs."""
+        return await self._request_json("GET", "/v1/packs", set[Digest])
+
+    async def get_pack(self, name: Digest) -> bytes | None:
+        """Return the pack `name` unverified, or None if the replica that answers lacks it."""
+        try:
+            return await self._request_bytes(f"/v1/packs/{name}")
+        except RejectedError as error:
+            if error.code != "not_found":
+                raise
+            return None
 
     async def get_enrollments(self) -> dict[ClientId, Enrollment]:
         """Return the enrollment of every bank, revoked ones included."""

@@ -15,6 +15,7 @@ from fedspectra.protocol.policy import Policy
 BACKUP_FILE = "backup.json"
 PREVIOUS_BACKUP_FILE = "backup-previous.json"
 BACKUP_BLOB_DIRECTORY = "blobs"
+BACKUP_PACK_DIRECTORY = "packs"
 BACKUP_FORMAT_VERSION: Final = 3
 MAX_BATCH_LENGTH = 500
 """Banks per request of the operator, which is one etcd transaction."""

@@ -1,8 +1,12 @@
 """Checks that a sequence of versions is the one that the published scores imply."""
 
 import math
+import multiprocessing
+import os
+from collections import deque
 from collections.abc import Iterator
-from typing import Any
+from concurrent.futures import Future, ProcessPoolExecutor
+from typing import Any, Self
 
 import msgspec
 from msgspec import UNSET
@@ -25,6 +29,9 @@ from fedspectra.weighting.weights import RoundWeights, weigh_round
 
 RELATIVE_TOLERANCE = 1e-9
 """Allowed difference of a recomputed number, since `exp` may round differently on another CPU."""
+_WORKER_COUNT = min(os.cpu_count() or 1, 16)
+_MIN_PARALLEL_WEIGHT_COUNT = 20_000
+"""Fewer weights take less time than starting the processes."""
 
 
 def decode_manifest(version: int, content: bytes) -> Manifest:
@@ -45,7 +52,8 @@ class ChainVerifier:
     """Verifies versions in increasing order.
 
     If the first version is not version 0, its weights are taken on trust, and the rest are
-    recomputed from it.
+    recomputed from it. As a context manager, it recomputes a long chain's weights on all cores, and
+    may then raise a version's error as late as the end of the block.
     """
 
     def __init__(self) -> None:
@@ -65,6 +73,21 @@ class ChainVerifier:
         self._base_versions: dict[ClientId, int] = {}
         self._model_digests: set[Digest] | None = set()
         """Of all earlier versions, or None if the first verified version is not version 0."""
+        self._pool: ProcessPoolExecutor | None = None
+        self._pending: deque[Future[None]] = deque()
+
+    def __enter__(self) -> Self:
+        self._pool = ProcessPoolExecutor(_WORKER_COUNT, multiprocessing.get_context("spawn"))
+        return self
+
+    def __exit__(self, error_type: type[BaseException] | None, *_: object) -> None:
+        assert self._pool is not None
+        try:
+            while self._pending and error_type in (None, VerificationError):
+                self._pending.popleft().result()  # An earlier version's error takes precedence.
+        finally:
+            self._pool.shutdown(cancel_futures=True)
+            self._pool = None
 
     def skip_lost_versions(self, next_version: int) -> None:
         """Treat `next_version`, whose parent is lost, like the first version of a partial chain."""
@@ -75,12 +98,10 @@ class ChainVerifier:
         self, manifest: Manifest, digest: Digest, model: bytes, state: bytes
     ) -> None:
         """Raise `VerificationError` unless `manifest`, whose file has `digest`, is the next one."""
-        try:
-            problem = next(self._find_problems(manifest, model, state), None)
-        except (FedspectraError, ArithmeticError, ValueError) as error:
-            problem = f"the weights cannot be recomputed: {error}"
-        if problem:
-            raise VerificationError(f"version {manifest.version}: {problem}")
+        _raise_problem(manifest.version, self._find_problems(manifest, model, state))
+        while len(self._pending) > 2 * _WORKER_COUNT:
+            self._pending[0].result()  # After an error, `__exit__` raises the same one first.
+            self._pending.popleft()
         if self._parent is None and manifest.version > 0:
             self._model_digests = None
         if self._model_digests is not None:
@@ -120,8 +141,11 @@ class ChainVerifier:
         if parent and manifest.origin == "training":
             yield from _check_quorum(manifest)
             yield from self._check_exactly_once(manifest, parent)
-            if is_current:
-                yield from _check_weights(manifest, state, parent, self._parent_state)
+            if is_current and self._pool and self.weight_count >= _MIN_PARALLEL_WEIGHT_COUNT:
+                arguments = msgspec.json.encode(manifest), state, parent.version, self._parent_state
+                self._pending.append(self._pool.submit(_verify_weights, *arguments))
+            elif is_current:
+                yield from _check_weights(manifest, state, parent.version, self._parent_state)
             elif manifest.policy.weighting.aggregation != "fidelity":
                 yield from _check_earlier_baseline(manifest, state, parent, self._parent_state)
             else:
@@ -169,6 +193,20 @@ class ChainVerifier:
                 yield f"update {each.update_id}, or a later one, already counted in a past round"
             if each.base_version > parent.version:
                 yield f"update {each.update_id} has a base_version after the parent version"
+
+
+def _raise_problem(version: int, problems: Iterator[str]) -> None:
+    try:
+        problem = next(problems, None)
+    except (FedspectraError, ArithmeticError, ValueError) as error:
+        problem = f"the weights cannot be recomputed: {error}"
+    if problem:
+        raise VerificationError(f"version {version}: {problem}")
+
+
+def _verify_weights(content: bytes, state: bytes, parent_version: int, parent_state: bytes) -> None:
+    manifest = decode_message(content, Manifest)
+    _raise_problem(manifest.version, _check_weights(manifest, state, parent_version, parent_state))
 
 
 def _check_model_change(manifest: Manifest, parent: Manifest) -> Iterator[str]:
@@ -222,9 +260,9 @@ def recompute_round(manifest: Manifest, parent_version: int, parent_state: bytes
 
 
 def _check_weights(
-    manifest: Manifest, state: bytes, parent: Manifest, parent_state: bytes
+    manifest: Manifest, state: bytes, parent_version: int, parent_state: bytes
 ) -> Iterator[str]:
-    recomputed = recompute_round(manifest, parent.version, parent_state)
+    recomputed = recompute_round(manifest, parent_version, parent_state)
     for published, expected in zip(manifest.contributors, recomputed.contributors, strict=True):
         if published == expected:
             continue
@@ -249,7 +287,7 @@ def _check_earlier_baseline(
     used_state = parent_state if has_state else create_initial_state()
     # The recomputed state has the present format, so only its entries can be compared.
     recomputed = recompute_round(manifest, parent.version, used_state).state
-    yield from _check_weights(manifest, recomputed, parent, used_state)
+    yield from _check_weights(manifest, recomputed, parent.version, used_state)
     if state != parent_state and not (manifest.accepted_baselines or manifest.revoked_clients):
         yield "the detector state differs from the parent's"
 

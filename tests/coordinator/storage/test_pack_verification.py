@@ -5,7 +5,7 @@ import shutil
 import pytest
 
 from fedspectra.coordinator.storage import packing, recovery
-from fedspectra.coordinator.storage.pack_format import is_intact_pack
+from fedspectra.protocol.pack_format import is_intact_pack
 from tests.support.coordinator.cluster import run_cluster
 from tests.support.coordinator.storage.packs import (
     assert_serves_every_blob,

@@ -7,10 +7,10 @@ from fedspectra.coordinator.etcd import admission
 from fedspectra.coordinator.restore import restore_replica
 from fedspectra.coordinator.storage import packing
 from fedspectra.coordinator.storage.disk import DiskStore
-from fedspectra.coordinator.storage.pack_format import encode_frame, encode_pack, is_intact_pack
-from fedspectra.coordinator.storage.packs import PackDirectory
 from fedspectra.operator import OperatorClient
 from fedspectra.protocol.errors import StorageError
+from fedspectra.protocol.pack_format import encode_frame, encode_pack, is_intact_pack
+from fedspectra.protocol.packs import PackDirectory
 from fedspectra.protocol.wire import VersionHeader, decode_message
 from tests.support.coordinator.cluster import run_cluster
 from tests.support.coordinator.storage.packs import (

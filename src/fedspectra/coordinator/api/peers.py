@@ -1,4 +1,4 @@
-"""The replicas' access to each other's disks and etcd supervisors."""
+"""Access to a replica's disk and etcd supervisor, mostly by the other replicas."""
 
 import asyncio
 from collections.abc import Callable
@@ -6,7 +6,7 @@ from typing import TypeVar
 
 import zstandard
 
-from fedspectra.coordinator.api.context import ApiContext, RouteTable
+from fedspectra.coordinator.api.context import MONITORING_ROLES, ApiContext, RouteTable
 from fedspectra.coordinator.checkpoints import CHECKPOINT_PATH, CheckpointPosition
 from fedspectra.coordinator.http.messages import (
     Request,
@@ -37,6 +37,7 @@ COMPRESSION_SUFFIX = r"(?P<suffix>\.zst)?"
 _MAX_FILE_BYTES = 2 * MAX_MODEL_BYTES
 _MAX_BLOB_BYTES = MAX_BANK_COUNT * MAX_ENTRY_BYTES
 """A refused manifest would halt the commits, because the accepted updates determine it."""
+_ANCESTOR_COUNT = 1024
 _DISK_TIMEOUT = 15.0
 _DISK_BOUND_TIMEOUT = 150.0
 """Applies while every majority includes a slow disk, so that no other peer would be faster."""
@@ -129,6 +130,19 @@ async def get_headers(context: ApiContext, request: Request) -> Response:
     return create_file_response(context, request, b"\n".join(headers) or None)
 
 
+@ROUTES.add_route("GET", f"/v1/headers/(?P<name>{DIGEST_PATTERN})", *MONITORING_ROLES)
+async def get_ancestors(context: ApiContext, request: Request) -> Response:
+    """Return a header and its nearest ancestors, one per line, as far as this replica has them."""
+    read_headers, name = context.replica.store.disk.read_headers, request.path_parameters["name"]
+    return Response([b"\n".join(await access_disk(context, read_headers, name, _ANCESTOR_COUNT))])
+
+
+@ROUTES.add_route("GET", "/v1/packs", *MONITORING_ROLES)
+async def list_packs(context: ApiContext, request: Request) -> Response:
+    return create_json_response([*context.replica.store.disk.packs.intact_names])
+
+
+@ROUTES.add_route("GET", f"/v1/packs/(?P<name>{DIGEST_PATTERN})", *MONITORING_ROLES)
 @ROUTES.add_route("GET", f"/peer/packs/(?P<name>{DIGEST_PATTERN})", "replica")
 async def get_pack(context: ApiContext, request: Request) -> Response:
     path = context.replica.store.disk.packs.path / request.path_parameters["name"]

@@ -9,10 +9,10 @@ from pathlib import Path
 import msgspec
 
 from fedspectra.coordinator.storage.disk import DIGEST_PATTERN, read_file
-from fedspectra.coordinator.storage.packs import PackDirectory
 from fedspectra.protocol.base import Digest, compute_digest
 from fedspectra.protocol.errors import StorageError
 from fedspectra.protocol.operator import BACKUP_BLOB_DIRECTORY
+from fedspectra.protocol.packs import PackDirectory
 from fedspectra.protocol.wire import Bridges, VersionHeader, decode_message
 
 _MAX_HEADER_BYTES = 4096
@@ -49,6 +49,13 @@ class StoredFiles:
             return content if content is not None and compute_digest(content) == digest else None
 
         return self._read_first_copy(read_copy)
+
+    def read_pack(self, name: Digest) -> bytes | None:
+        """Return the pack that ends with the header `name`, if a directory has it intact."""
+        for packs in self._packs.values():
+            if name in packs.intact_names and not packs.is_damaged(name):
+                return read_file(packs.path / name)
+        return None
 
     def read_header(self, digest: Digest) -> VersionHeader | None:
         """Return the header with `digest`, or None if no directory has it intact."""

@@ -222,6 +222,9 @@ def _has_blob(files: StoredFiles | DiskStore, digest: Digest) -> bool:
 
 def _copy_versions(point: RestorePoint, files: StoredFiles, disk: DiskStore) -> None:
     """Copy the blobs in the history of `point` that `disk` lacks, or else record their loss."""
+    for digest, _ in files.iterate_headers(point.header_digest):
+        if digest not in disk.packs.intact_names and (pack := files.read_pack(digest)):
+            disk.write_pack(digest, [pack])
     for version, digest in _iterate_blobs(point, files):
         if _has_blob(disk, digest):
             continue

@@ -19,13 +19,13 @@ from fedspectra.coordinator.rounds.admission import CountedUpdate
 from fedspectra.coordinator.rounds.records import Head
 from fedspectra.coordinator.rounds.sealing import PUNCTUAL_STALENESS
 from fedspectra.coordinator.storage.lost_headers import recover_parent_header
-from fedspectra.coordinator.storage.pack_format import DIGEST_BYTES, Link
 from fedspectra.coordinator.storage.replication import BlobNotFoundError, ReplicatedStore
 from fedspectra.detection.explanation import find_monitoring_limit
 from fedspectra.protocol.base import ClientId, Digest, compute_digest
 from fedspectra.protocol.errors import VerificationError
 from fedspectra.protocol.evidence import FeedStatus
 from fedspectra.protocol.model import ModelSpec
+from fedspectra.protocol.pack_format import DIGEST_BYTES, Link
 from fedspectra.protocol.policy import Policy, RoundPolicy, encode_bank_policy
 from fedspectra.protocol.signature import Diagnosis
 from fedspectra.protocol.tensors import TensorLayout

@@ -21,9 +21,9 @@ import xxhash
 
 from fedspectra.coordinator.load.disk_timer import DiskTimer
 from fedspectra.coordinator.rounds.records import Batch, StoredUpdate
-from fedspectra.coordinator.storage.packs import PackDirectory
 from fedspectra.protocol.base import Buffer, Digest, compute_digest
 from fedspectra.protocol.errors import StorageError
+from fedspectra.protocol.packs import PackDirectory
 from fedspectra.protocol.wire import VersionHeader, decode_message
 from fedspectra.system.files import create_directory, sync_directory
 

@@ -7,16 +7,16 @@ import logging
 from collections.abc import Iterable
 
 from fedspectra.coordinator.storage.chain import VersionChain
-from fedspectra.coordinator.storage.pack_format import (
+from fedspectra.coordinator.storage.replication import BlobNotFoundError, ReplicatedStore
+from fedspectra.protocol.base import Digest, compute_digest
+from fedspectra.protocol.errors import StorageError, UnavailableError
+from fedspectra.protocol.pack_format import (
     FRAME_BYTES,
     FrameIndex,
     encode_frame,
     encode_pack,
     is_intact_pack,
 )
-from fedspectra.coordinator.storage.replication import BlobNotFoundError, ReplicatedStore
-from fedspectra.protocol.base import Digest, compute_digest
-from fedspectra.protocol.errors import StorageError, UnavailableError
 from fedspectra.protocol.wire import VersionHeader, decode_message
 
 logger = logging.getLogger(__name__)

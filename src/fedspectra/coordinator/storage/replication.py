@@ -8,11 +8,11 @@ from weakref import WeakValueDictionary
 
 from fedspectra.coordinator.rounds.records import Batch
 from fedspectra.coordinator.storage.disk import DiskStore, is_intact_segment
-from fedspectra.coordinator.storage.pack_format import is_intact_pack
 from fedspectra.coordinator.storage.peers import BlobNotFoundError as BlobNotFoundError
 from fedspectra.coordinator.storage.peers import PeerFiles
 from fedspectra.protocol.base import Buffer, Digest, compute_digest
 from fedspectra.protocol.errors import StorageError
+from fedspectra.protocol.pack_format import is_intact_pack
 from fedspectra.protocol.wire import VersionHeader, decode_message
 
 _MAX_HEADER_COUNT = 1000

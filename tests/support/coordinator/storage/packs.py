@@ -3,7 +3,7 @@
 import pytest
 
 from fedspectra.coordinator.storage import packing, recovery
-from fedspectra.coordinator.storage.packs import PackDirectory
+from fedspectra.protocol.packs import PackDirectory
 from tests.support.coordinator.cluster import run_cluster
 from tests.support.polling import wait_until
 

@@ -1,4 +1,4 @@
-"""The packs on one replica's disk. Every method blocks, and may be called from any thread."""
+"""A directory of packs. Every method blocks, and may be called from any thread."""
 
 import functools
 import logging
@@ -10,10 +10,10 @@ from typing import IO
 
 import numpy as np
 
-from fedspectra.coordinator.storage import pack_format
-from fedspectra.coordinator.storage.pack_format import DIGEST_BYTES, DamagedPackError, PackIndex
+from fedspectra.protocol import pack_format
 from fedspectra.protocol.base import Digest, compute_digest
 from fedspectra.protocol.errors import StorageError
+from fedspectra.protocol.pack_format import DIGEST_BYTES, DamagedPackError, PackIndex
 
 logger = logging.getLogger(__name__)
 
