@@ -13,14 +13,22 @@ from fedspectra.learning import (
     predict_scores,
     train_update,
 )
+from fedspectra.learning.examples import Examples
 from fedspectra.protocol.manifest import Contribution, Contributor
 from fedspectra.protocol.model import ModelSpec, TrainingSpec
 from fedspectra.protocol.policy import Policy, WeightingPolicy
-from fedspectra.protocol.tensors import TensorLayout, Tensors, decode_tensors, encode_tensors
+from fedspectra.protocol.tensors import (
+    TensorLayout,
+    Tensors,
+    decode_tensors,
+    encode_tensors,
+    round_delta,
+)
 from fedspectra.signature import compute_signature
 from fedspectra.signature.compute import VolumeOrigin
 from fedspectra.signature.degrees import compute_degree_laplacian
 from fedspectra.weighting import create_initial_state, weigh_round
+from fedspectra.weighting.direction import REFERENCE_DISTANCE, DirectionMeter, create_reference
 
 
 def predict_fraud(graph: Graph, parameters: Tensors, model: ModelSpec) -> np.ndarray:
@@ -52,6 +60,8 @@ class Federation:
         self._detector_state = create_initial_state()
         self._version, self._versions = 0, [self.parameters]
         self._graphs: Sequence[Graph] = ()
+        self.examples: Sequence[Examples] = ()
+        """Of each bank, if they are not captured from its graph alone."""
         self.contributors: tuple[Contributor, ...] = ()
 
     @property
@@ -81,6 +91,9 @@ class Federation:
 
     def run_rounds(self, round_count: int) -> None:
         for _ in range(round_count):
+            earlier = encode_tensors(self._versions[max(self._version - REFERENCE_DISTANCE, 0)])
+            reference = create_reference(self._model, earlier, self._policy.training)
+            self._meter = reference and DirectionMeter(reference)
             contributions, deltas = zip(
                 *map(self._train_bank, range(len(self._graphs))), strict=True
             )
@@ -95,6 +108,10 @@ class Federation:
             self._version += 1
             self._versions.append(self.parameters)
 
+    def alter_delta(self, index: int, delta: np.ndarray) -> np.ndarray:
+        """Return what the bank `index` sends for its trained `delta`."""
+        return delta
+
     def _merge_deltas(self, deltas: Sequence[np.ndarray]) -> np.ndarray:
         value_count = self._layout.value_count
         coefficients = {
@@ -105,8 +122,11 @@ class Federation:
     def _train_bank(self, index: int) -> tuple[Contribution, np.ndarray]:
         graph, policy = self._graphs[index], self._policy
         seed = int(self._generator.integers(2**31))
-        result = train_update(graph, self.parameters, policy.model, policy.training, seed)
-        delta = self._layout.get_values(encode_tensors(result.delta))
+        examples = self.examples[index] if self.examples else None
+        result = train_update(graph, self.parameters, policy.model, policy.training, seed, examples)
+        delta = self.alter_delta(
+            index, self._layout.get_values(encode_tensors(round_delta(result.delta)))
+        )
         contribution = Contribution(
             client_id=f"{index:04}",
             update_id="",
@@ -120,5 +140,6 @@ class Federation:
             repaired_scores=None,
             update_norm=float(np.linalg.norm(delta)),
             validation=result.validation,
+            direction=self._meter and self._meter.measure_update(self._layout.encode_values(delta)),
         )
         return contribution, delta

@@ -43,10 +43,10 @@ def measure_spread(source: str, is_pooled: bool, seed: int) -> dict[str, float]:
     timelines.sort(key=lambda each: len(each.accounts))
     indices = range(10) if source == "small" else range(37, 40)
     trained = [
-        _keep_pattern(each, 77, 105 * (index in indices)) for index, each in enumerate(timelines)
+        keep_pattern(each, 77, 105 * (index in indices)) for index, each in enumerate(timelines)
     ]
     probed = [
-        _keep_pattern(each, _PROBE_DAY, (_PROBE_DAY + 14) * (index not in indices))
+        keep_pattern(each, _PROBE_DAY, (_PROBE_DAY + 14) * (index not in indices))
         for index, each in enumerate(timelines)
     ]
     if is_pooled:
@@ -68,10 +68,8 @@ def measure_memory(seed: int) -> dict[str, float]:
     timelines = generate_product_timelines(
         140, bank_count=8, min_account_count=2500, size_ratio=2, seed=seed
     )
-    trained = [_keep_pattern(each, 77, 105) for each in timelines[:4]]
-    probe = RecallProbe(
-        [_keep_pattern(each, _PROBE_DAY, _PROBE_DAY + 14) for each in timelines[4:]]
-    )
+    trained = [keep_pattern(each, 77, 105) for each in timelines[:4]]
+    probe = RecallProbe([keep_pattern(each, _PROBE_DAY, _PROBE_DAY + 14) for each in timelines[4:]])
     consortium, recalls = Consortium([each.build_snapshot(56) for each in trained], seed), []
     for day in range(63, 141, 7):
         consortium.replay_days(trained, [day])
@@ -86,7 +84,7 @@ def measure_memory(seed: int) -> dict[str, float]:
     }
 
 
-def _keep_pattern(timeline: BankTimeline, first_day: float, last_day: float) -> BankTimeline:
+def keep_pattern(timeline: BankTimeline, first_day: float, last_day: float) -> BankTimeline:
     """Return `timeline` with only the pattern's accounts that are labelled between those days."""
     days = (pl.col("labelled_at") - timeline.epoch) / DAY
     return timeline.remove_accounts(

@@ -14,6 +14,7 @@ import msgspec
 from fedspectra.client.config import ClientConfig
 from fedspectra.client.correction import CorrectionFitter
 from fedspectra.client.counterparties import CounterpartyWorker
+from fedspectra.client.feature_monitor import FeatureMonitor
 from fedspectra.client.feed import FeedObserver
 from fedspectra.client.health import Health
 from fedspectra.client.metrics import ClientMetrics
@@ -33,7 +34,7 @@ from fedspectra.client.steps import StepRunner
 from fedspectra.client.updates import create_update
 from fedspectra.client.watcher import PartWatcher
 from fedspectra.detection.explanation import get_advice, summarize_fault
-from fedspectra.detection.incident_reports import create_reports, format_report
+from fedspectra.detection.incident_reports import format_report
 from fedspectra.detection.reconciliation.diagnosis import describe_disagreement
 from fedspectra.protocol.errors import (
     ConfigurationError,
@@ -356,7 +357,7 @@ class Client:
         first_version = (
             logged.base_version + 1 if (logged := self._logged_entry) else entry.base_version
         )
-        for report in create_reports(entry, time.time()):
+        for report in FeatureMonitor(self.config.state_directory).create_reports(entry):
             is_open_at_start = logged is None and report.closed_version is None
             if is_open_at_start or (report.closed_version or report.opened_version) > first_version:
                 logger.warning("%s", format_report(report))

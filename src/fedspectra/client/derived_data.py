@@ -4,6 +4,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from fedspectra.client.examples import open_example_store, record_examples
+from fedspectra.client.feature_monitor import ColumnFaults, FeatureMonitor
 from fedspectra.client.feed import FeedObserver
 from fedspectra.client.loose_keys import LooseKeyResolver
 from fedspectra.graph.version import Graph
@@ -22,6 +23,7 @@ class DerivedData:
 
     stream: StreamReport = field(default_factory=StreamReport)
     examples: Examples | None = None
+    column_faults: ColumnFaults = field(default_factory=ColumnFaults)
     timeline: Timeline | None = None
     """None unless the bank takes part in reconciliation."""
 
@@ -41,6 +43,7 @@ class DerivedStores:
         self._stream = StreamStore(state_directory / "stream")
         self._examples = open_example_store(state_directory)
         self.loose_keys = LooseKeyResolver(self._examples)
+        self._features = FeatureMonitor(state_directory)
         self._example_settings = example_settings
         self._feed = feed
         self._timeline: Timeline | None = None
@@ -78,7 +81,10 @@ class DerivedStores:
         cursor = cursors.get(STREAM_SOURCE)
         stream = self._stream.record_snapshot(snapshot, incidents, cursor, observation)
         self._timeline = build_timeline(snapshot, self._timeline, stream.feed)
-        return DerivedData(stream=stream, examples=examples, timeline=self._timeline)
+        faults = self._features.record_snapshot(snapshot, model_version)
+        return DerivedData(
+            stream=stream, examples=examples, column_faults=faults, timeline=self._timeline
+        )
 
     def is_recording_due(self) -> bool:
         """Return whether time has passed after which the last snapshot gives further scores."""
@@ -93,4 +99,5 @@ class DerivedStores:
         return DerivedData(
             stream=self._stream.load_report(snapshot),
             examples=examples and examples.align_with_snapshot(snapshot),
+            column_faults=self._features.load_faults(),
         )

@@ -19,8 +19,8 @@ from fedspectra.protocol.update import ModelVersion
 
 logger = logging.getLogger(__name__)
 
-_HARMLESS_KINDS = ("stale", "labels")
-"""Late rows are not wrong, and examples follow corrected labels by themselves."""
+_HARMLESS_KINDS = ("stale", "labels", "update")
+"""Late rows are not wrong, examples follow corrected labels by themselves, and have no update."""
 _TIME_RESOLUTION = 300
 """Seconds to which an incident's times are rounded."""
 

@@ -11,8 +11,9 @@ import msgspec
 from msgspec.structs import replace
 from yarl import URL
 
+from fedspectra.client.feature_monitor import FeatureMonitor
 from fedspectra.client.health import Health
-from fedspectra.detection.incident_reports import create_reports, list_notifications
+from fedspectra.detection.incident_reports import list_notifications
 from fedspectra.protocol.base import Digest, compute_digest
 from fedspectra.protocol.errors import FedspectraError
 from fedspectra.protocol.kit import ReplicaAddress, read_kit
@@ -101,7 +102,7 @@ class Notifier:
     def observe_version(self, model_version: ModelVersion) -> None:
         """Queue the events of the bank's recent incidents. Delivered ones are skipped."""
         if model_version.entry:
-            self._reports = create_reports(model_version.entry, time.time())
+            self._reports = FeatureMonitor(self._path.parent).create_reports(model_version.entry)
             self._version = model_version.version
             self._has_events.set()
 

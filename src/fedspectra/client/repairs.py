@@ -11,6 +11,7 @@ import polars as pl
 
 from fedspectra.client.config import ClientConfig
 from fedspectra.client.scored_graphs import ScoredGraphs
+from fedspectra.detection.incidents import ACCOUNT_KINDS
 from fedspectra.detection.statistics import STATISTICS
 from fedspectra.graph.version import Graph
 from fedspectra.kernels.threads import use_background_pool
@@ -203,4 +204,4 @@ def _is_stream(snapshot: Graph, previous: Graph | None, latest: Incident) -> boo
 def _list_incidents(entry: Contributor | None) -> list[Incident]:
     """Return the incidents of `entry` that concern its transfers, oldest first."""
     incidents = [each for each in entry.incidents if not each.is_accepted] if entry else []
-    return [each for each in incidents if each.kind not in ("labels", "features")]
+    return [each for each in incidents if each.kind not in ACCOUNT_KINDS]

@@ -1,14 +1,12 @@
 """What `status` tells a bank about itself. It reads the state directory, and no coordinator."""
 
-import time
-
 import msgspec
 
 from fedspectra.client.config import ClientConfig
+from fedspectra.client.feature_monitor import FeatureMonitor
 from fedspectra.client.health import Health
 from fedspectra.client.model_cache import load_model_version
 from fedspectra.detection.explanation import find_monitoring_limit
-from fedspectra.detection.incident_reports import create_reports
 from fedspectra.protocol.kit import read_kit
 from fedspectra.protocol.notification import IncidentReport
 
@@ -37,7 +35,7 @@ def read_bank_status(config: ClientConfig) -> BankStatus:
     health, is_running = Health.load(config.state_directory), Health.is_live(config.state_directory)
     saved = load_model_version(config.state_directory)
     entry = saved.entry if saved else None
-    reports = create_reports(entry, time.time()) if entry else []
+    reports = FeatureMonitor(config.state_directory).create_reports(entry) if entry else []
     return BankStatus(
         bank_id=read_kit(config.kit_directory, "bank").name,
         is_running=is_running,

@@ -60,7 +60,9 @@ def create_update(
 
 def create_report(pinned: ScoredGraph, entry: Contributor | None) -> ScoreReport:
     """Return the scores of `pinned`, with its evidence since the cursor in the bank's `entry`."""
-    report, stream = replace(pinned.report, release=RELEASE), pinned.derived.stream
+    faults = pinned.derived.column_faults.list_messages(entry.incidents if entry else ())
+    report = replace(pinned.report, release=RELEASE, has_faulty_columns=bool(faults))
+    stream = pinned.derived.stream
     if not stream.intervals:
         return replace(report, feed=stream.feed)
     stream = stream.apply_acceptances(entry.incidents if entry else ())

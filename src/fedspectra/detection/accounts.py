@@ -4,16 +4,18 @@ Each result describes the bank's present accounts table, so it is never added to
 """
 
 import math
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Sequence
 from dataclasses import dataclass
 from statistics import mode
 
 from msgspec.structs import replace
 
-from fedspectra.detection.incidents import Finding
+from fedspectra.detection.incidents import Finding, create_alarm
 from fedspectra.detection.parameters import PARAMETERS
 from fedspectra.detection.window.matrices import compute_center, compute_spread, stack_signatures
 from fedspectra.protocol.base import Message
+from fedspectra.protocol.incident import Incident
+from fedspectra.protocol.manifest import Contribution
 from fedspectra.protocol.signature import (
     ACCOUNT_NAMES,
     FEATURE_SCHEMA,
@@ -24,6 +26,9 @@ from fedspectra.protocol.signature import (
     find_schema_offsets,
     shift_signature,
 )
+
+COLUMN_STATISTIC = "feature_columns"
+"""The name in the evidence of a bank that has found faulty feature columns itself."""
 
 
 class AccountRecord(Message, frozen=True, kw_only=True, omit_defaults=True):
@@ -146,17 +151,7 @@ class AccountDetector:
                 baseline[name] = scores[name]
             elif level >= 1 or name in record.alarms:
                 alarms[name] = first_snapshot = record.alarms.get(name, snapshot)
-                finding = Finding(
-                    kind=test.kind,
-                    level=max(level, 1.0),
-                    trust=1.0,
-                    is_alarmed=True,
-                    is_recovering=False,
-                    rate=1.0,
-                    evidence={name: round(4 * level, 1)},
-                    first_snapshot=first_snapshot,
-                )
-                findings.append(finding)
+                findings.append(create_alarm(name, test.kind, level, first_snapshot))
         latest = {name: scores[name] for name in (*ACCOUNT_NAMES, FEATURE_SCHEMA) if name in scores}
         return replace(record, latest=latest, baseline=baseline, alarms=alarms), findings
 
@@ -181,6 +176,19 @@ class AccountDetector:
                 / math.sqrt(threshold**2 + (PARAMETERS.account_spread_multiple * spread) ** 2),
             )
         return level
+
+
+def list_column_findings(
+    contribution: Contribution, incidents: Sequence[Incident]
+) -> list[Finding]:
+    """Return the finding of a bank that reports faulty columns, unless it has yet to learn that
+    an operator has accepted one of its `incidents`."""
+    if not contribution.has_faulty_columns or any(
+        each.is_accepted and (each.closed_version or 0) > contribution.base_version
+        for each in incidents
+    ):
+        return []
+    return [create_alarm(COLUMN_STATISTIC, "features", 1.0, contribution.snapshot)]
 
 
 def accept_accounts(record: AccountRecord) -> AccountRecord:

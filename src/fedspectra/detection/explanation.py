@@ -2,8 +2,9 @@
 
 from collections.abc import Container
 
-from fedspectra.detection.accounts import ACCOUNT_TESTS
+from fedspectra.detection.accounts import ACCOUNT_TESTS, COLUMN_STATISTIC
 from fedspectra.detection.statistics import STATISTICS
+from fedspectra.detection.updates import UPDATE_MEANINGS
 from fedspectra.detection.window.hypotheses import HYPOTHESES
 from fedspectra.protocol.evidence import APPEND_SOURCE, FeedStatus
 from fedspectra.protocol.incident import Incident
@@ -12,6 +13,8 @@ from fedspectra.protocol.signature import Diagnosis, FaultCause
 MEANINGS = {each.name: each.meaning for each in HYPOTHESES}
 MEANINGS |= {each.name: each.meaning for each in ACCOUNT_TESTS}
 MEANINGS |= {name: each.meaning for name, each in STATISTICS.items()}
+MEANINGS |= UPDATE_MEANINGS
+MEANINGS[COLUMN_STATISTIC] = "The bank has found faulty feature columns, which its own log names."
 _SUMMARIES: dict[FaultCause, str] = {
     "set_aside": "the client has set aside invalid part files, so their rows are missing",
     "duplicate": "duplicates of about {:.0%} of the rows",
@@ -22,7 +25,8 @@ _SUMMARIES: dict[FaultCause, str] = {
     "amount_scale": "the amounts have another scale",
     "time_shift": "the timestamps are shifted",
     "labels": "the labels do not belong to their accounts",
-    "features": "a feature has lost its values",
+    "features": "a feature has lost its values, or has wrong ones",
+    "update": "the updates are not a result of training",
 }
 _SIGNATURE_ADVICE: dict[FaultCause, str] = {
     "set_aside": "`fedspectra status BANK_TOML` names the files, and what is wrong with them.",
@@ -31,6 +35,7 @@ _SIGNATURE_ADVICE: dict[FaultCause, str] = {
     "drop": "Look for a missing partition or time range, a row limit, or a failed batch.",
     "labels": "Check the join of labels to accounts, and which value stands for fraud.",
     "features": "Check the job that fills the feature columns of the accounts table.",
+    "update": "Check the client's installation, and any code that trains or alters its updates.",
 }
 
 

@@ -24,9 +24,11 @@ KIND_PRECEDENCE: tuple[FaultKind, ...] = (
     "stale",
     "features",
     "labels",
+    "update",
 )
 """Each kind can also move the statistics of later ones: swapped rows are unknown pairs too."""
-ACCOUNT_KINDS: tuple[FaultKind, ...] = ("features", "labels")
+ACCOUNT_KINDS: tuple[FaultKind, ...] = ("features", "labels", "update")
+"""The faults that are not in the transfers."""
 
 
 class Finding(NamedTuple):
@@ -45,6 +47,20 @@ class Finding(NamedTuple):
     evidence: dict[str, float]
     first_snapshot: int
     started_at: int | None = None
+
+
+def create_alarm(name: str, kind: FaultKind, level: float, first_snapshot: int) -> Finding:
+    """Return the alarmed finding of the test `name`, which concerns no particular rows."""
+    return Finding(
+        kind=kind,
+        level=max(level, 1.0),
+        trust=1.0,
+        is_alarmed=True,
+        is_recovering=False,
+        rate=1.0,
+        evidence={name: round(4 * level, 1)},
+        first_snapshot=first_snapshot,
+    )
 
 
 def get_open_incident(incidents: Sequence[Incident]) -> Incident | None:

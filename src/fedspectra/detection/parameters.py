@@ -21,6 +21,24 @@ class WindowMargins(msgspec.Struct, frozen=True, kw_only=True):
     own_variation: float = 1.8
 
 
+class UpdateLimits(msgspec.Struct, frozen=True, kw_only=True):
+    """Of the tests of an update's direction. Each round adds -1 to 2, less `drift`, to a total."""
+
+    threshold: float = 4.0
+    drift: float = 0.3
+    smoothing_rate: float = 0.25
+    min_bank_count: int = 3
+    decay_weight: float = 2.0
+    min_alignment: float = 0.08
+    conclusive_decay: float = -0.03
+    min_overlap: float = 0.15
+    max_overlap_factor: float = 0.3
+    max_random_decay: float = 0.05
+    min_size: float = 0.12
+    """The optimizer cannot exceed 1/6, and stays far below that after its first step."""
+    size_factor: float = 3.0
+
+
 class Parameters(msgspec.Struct, frozen=True, kw_only=True):
     """A level is a test's evidence over the amount that raises an alarm. Times are in seconds."""
 
@@ -73,6 +91,8 @@ class Parameters(msgspec.Struct, frozen=True, kw_only=True):
     """A history test for wrong rows at or below this level shows that some have been removed."""
     fix_multiple: float = 2.0
     """Such a fix explains a drop of up to this multiple of its estimated size."""
+
+    updates: UpdateLimits = UpdateLimits()
 
     account_spread_multiple: float = 4.0
     """The multiple of the banks' spread that is tolerated in labels and features."""

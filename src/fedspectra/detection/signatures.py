@@ -1,16 +1,25 @@
-"""The findings that come from a contribution's signature: its window, labels and features."""
+"""The findings that come from a contribution's signature: its window, labels and features.
+
+Those of its update's direction are with them, because neither kind has time slots.
+"""
 
 from collections.abc import Collection, Sequence
 
 from msgspec.structs import asdict
 
-from fedspectra.detection.accounts import AccountDetector, AccountRecord, accept_accounts
+from fedspectra.detection.accounts import (
+    AccountDetector,
+    AccountRecord,
+    accept_accounts,
+    list_column_findings,
+)
 from fedspectra.detection.incidents import Finding, get_open_incident
 from fedspectra.detection.matching_statistics import MATCHING_SOURCE
 from fedspectra.detection.parameters import PARAMETERS
 from fedspectra.detection.reconciliation.statistics import RECONCILIATION_SOURCES
 from fedspectra.detection.state import BankState
 from fedspectra.detection.statistics import STATISTICS
+from fedspectra.detection.updates import UpdateDetector, accept_updates
 from fedspectra.detection.window.detector import WindowDetector
 from fedspectra.detection.window.record import WindowRecord, add_window, adopt_feature_schema
 from fedspectra.protocol.manifest import Contribution
@@ -25,6 +34,7 @@ class SignatureDetector:
         margins = {name: threshold_factor * multiple for name, multiple in multiples.items()}
         self._windows = WindowDetector([bank.window for bank in banks], margins)
         self._accounts = AccountDetector([bank.accounts.latest for bank in banks])
+        self._updates = UpdateDetector([bank.updates for bank in banks], threshold_factor)
 
     def assess_banks(
         self, banks: Sequence[BankState], contributions: Sequence[Contribution], version: int
@@ -37,13 +47,20 @@ class SignatureDetector:
             bank.accounts, account_findings = self._accounts.assess_bank(
                 bank.accounts, contribution.scores, contribution.snapshot
             )
-            own_findings += account_findings
+            bank.updates, update_findings = self._updates.assess_update(bank.updates, contribution)
+            own_findings += account_findings + update_findings
+            own_findings += list_column_findings(contribution, bank.incidents)
         return findings
 
     def estimate_unrepaired_share(self, bank: BankState, contribution: Contribution) -> float:
         """Return the share of its fault that the assessed `bank` has not repaired."""
         scores = contribution.repaired_scores
-        if not scores or bank.accounts.alarms:
+        if (
+            not scores
+            or bank.accounts.alarms
+            or bank.updates.alarms
+            or contribution.has_faulty_columns
+        ):
             return 1.0
         if UNREPAIRED_SHARE in scores:
             return 1.0 if _has_alarm_of_other_kind(bank) else scores[UNREPAIRED_SHARE]
@@ -52,7 +69,7 @@ class SignatureDetector:
     def accept_bank(self, bank: BankState) -> None:
         """Make the latest signature of `bank` its baseline."""
         bank.window = self._windows.accept_window(bank.window)
-        bank.accounts = accept_accounts(bank.accounts)
+        bank.accounts, bank.updates = accept_accounts(bank.accounts), accept_updates(bank.updates)
 
 
 def _has_alarm_of_other_kind(bank: BankState) -> bool:

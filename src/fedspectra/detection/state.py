@@ -11,6 +11,7 @@ from fedspectra.detection.accumulator import Accumulator, restart_accumulator
 from fedspectra.detection.feeds import ClockState, DeliveryState
 from fedspectra.detection.incidents import get_open_incident, update_incidents
 from fedspectra.detection.statistics import STATISTICS
+from fedspectra.detection.updates import UpdateRecord
 from fedspectra.detection.window.record import WindowRecord
 from fedspectra.protocol.base import ClientId
 from fedspectra.protocol.evidence import APPEND_SOURCE, STREAM_SOURCE, Cursor, FeedStatus
@@ -39,6 +40,7 @@ class BankState(msgspec.Struct, kw_only=True, omit_defaults=True, forbid_unknown
     clock: ClockState | None = None
     window: WindowRecord = WindowRecord()
     accounts: AccountRecord = AccountRecord()
+    updates: UpdateRecord = UpdateRecord()
     incidents: tuple[Incident, ...] = ()
     faulty_slot_counts: dict[str, float] = {}
     """With dates only, by `opened_version`: the slots from an incident's onset to its last faulty
@@ -83,6 +85,7 @@ class BankState(msgspec.Struct, kw_only=True, omit_defaults=True, forbid_unknown
             clock=self.clock,
             window=self.window,
             accounts=self.accounts,
+            updates=self.updates,
             incidents=incidents,
             faulty_slot_counts=self.faulty_slot_counts,
             last_feed=self.last_feed,

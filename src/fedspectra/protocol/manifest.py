@@ -8,7 +8,7 @@ import msgspec
 from fedspectra.protocol.base import ClientId, Digest, Message
 from fedspectra.protocol.evidence import Cursor, Evidence, FeedStatus
 from fedspectra.protocol.incident import Incident
-from fedspectra.protocol.model import ValidationMetrics
+from fedspectra.protocol.model import Direction, ValidationMetrics
 from fedspectra.protocol.model_change import Initialization
 from fedspectra.protocol.policy import Policy
 from fedspectra.protocol.signature import CounterpartyCounts, Diagnosis, Signature
@@ -43,6 +43,8 @@ class Contribution(Message, frozen=True, kw_only=True, omit_defaults=True):
     release: str | None = None
     ready_proposal: int | None = None
     holds_version: bool = False
+    has_faulty_columns: bool = False
+    direction: Direction | None = None
     needs_history: bool = False
     needs_days: bool = False
     """Both are only in the versions of earlier releases."""

@@ -62,6 +62,21 @@ class TrainingSpec(Message, frozen=True, kw_only=True):
     server_momentum: Share = 0.8
 
 
+class Direction(Message, frozen=True, array_like=True):
+    """How an update of the network relates to its base version."""
+
+    restoring: float
+    """The cosine with the reversed movement of the model in the last few rounds. Most of that is
+    noise, which training undoes."""
+    decay: float
+    """The share of the values that moved by their weight decay, less the share that moved against
+    it by as much."""
+    overlap: float
+    """The correlation of the values' magnitudes with those of that movement."""
+    size: float
+    """The root mean square of the values, over `learning_rate` times `local_steps`."""
+
+
 class ValidationMetrics(Message, frozen=True, kw_only=True):
     """Quality of the base version on a bank's held-out labels; None with too few labels."""
 

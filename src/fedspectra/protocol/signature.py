@@ -22,6 +22,7 @@ FaultKind = Literal[
     "time_shift",
     "labels",
     "features",
+    "update",
 ]
 FaultCause = Literal[FaultKind, "set_aside"]
 ROW_FAULT_KINDS: tuple[FaultKind, ...] = ("duplicate", "phantom", "drop")
@@ -171,6 +172,8 @@ class ScoreReport(Message, frozen=True, kw_only=True, omit_defaults=True):
     counterparty_counts: CounterpartyCounts | None = None
     holds_version: bool = False
     """Whether the bank's gate keeps the latest version from scoring its accounts."""
+    has_faulty_columns: bool = False
+    """Whether the bank has found a fault in a feature column of this graph version."""
 
 
 class Diagnosis(Message, frozen=True, kw_only=True, omit_defaults=True):

@@ -68,4 +68,4 @@ async def test_failure_of_the_weighting_process_names_its_cause(tmp_path):
         await process.start_round(
             msgspec.structs.replace(start, parent_state=create_initial_state())
         )
-        assert await process.add_updates([]) == set()
+        assert await process.add_updates([], {}) == set()

@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 
 from fedspectra.coordinator.pipeline import aggregation
 from fedspectra.coordinator.pipeline.publication import VersionContent
+from fedspectra.coordinator.pipeline.references import ReferenceReader
 from fedspectra.coordinator.rounds.records import Seal
 from fedspectra.coordinator.rounds.state import RoundState
 from fedspectra.coordinator.storage.chain import LatestVersion
@@ -43,7 +44,13 @@ class _RoundKey(NamedTuple):
 class Aggregator:
     """Holds nothing but a cache, so any replica can redo a round at any time."""
 
-    def __init__(self, store: ReplicatedStore, get_current_round: Callable[[], int]) -> None:
+    def __init__(
+        self,
+        store: ReplicatedStore,
+        get_current_round: Callable[[], int],
+        references: ReferenceReader,
+    ) -> None:
+        self._references, self._sent_bases = references, set[int]()
         self._get_current_round = get_current_round
         self.process = WeightingProcess(store.disk.segment_directory)
         self._store = store
@@ -102,7 +109,7 @@ class Aggregator:
                 revoked_clients=revoked_clients,
             )
             await self.process.start_round(start)
-            self._added_count = 0
+            self._added_count, self._sent_bases = 0, set()
         # A round's updates only grow, in the order of their records.
         updates = [
             PendingUpdate(
@@ -112,9 +119,14 @@ class Aggregator:
             )
             for batch, stored in itertools.islice(state.updates.values(), self._added_count, None)
         ]
-        if updates and (damaged_segments := await self.process.add_updates(updates)):
+        bases = {each.stored.base_version for each in updates} - self._sent_bases
+        references = {
+            key: each for key in bases if (each := await self._references.read_reference(key))
+        }
+        self._sent_bases |= bases
+        if updates and (damaged_segments := await self.process.add_updates(updates, references)):
             await self._recover_segments(state, damaged_segments)
-            if damaged_segments := await self.process.add_updates(updates):
+            if damaged_segments := await self.process.add_updates(updates, {}):
                 raise DamagedSegmentError(f"segment {min(damaged_segments)} is damaged again")
         self._added_count += len(updates)
         self._started_round = key

@@ -21,6 +21,7 @@ from fedspectra.coordinator.pipeline.publication import (
     VersionContent,
     create_publication,
 )
+from fedspectra.coordinator.pipeline.references import ReferenceReader
 from fedspectra.coordinator.rounds import sealing
 from fedspectra.coordinator.rounds.records import Seal
 from fedspectra.coordinator.rounds.sealing import SealDecision
@@ -83,7 +84,9 @@ class RoundDriver:
         self._store = store
         self._chain = chain
         self._health = health
-        self._aggregator = Aggregator(store, lambda: metadata.view.state.round)
+        self._aggregator = Aggregator(
+            store, lambda: metadata.view.state.round, ReferenceReader(chain)
+        )
 
     @property
     def is_aggregating(self) -> bool:

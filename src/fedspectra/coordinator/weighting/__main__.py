@@ -19,10 +19,12 @@ from fedspectra.coordinator.storage.disk import SegmentReader
 from fedspectra.coordinator.weighting import messages
 from fedspectra.protocol.base import ClientId
 from fedspectra.protocol.manifest import Contribution
+from fedspectra.protocol.model import Direction
 from fedspectra.protocol.tensors import get_encoded_length
 from fedspectra.protocol.wire import RELEASE, UpdateMetadata, decode_update_suffix, format_update_id
 from fedspectra.system.path_interning import disable_path_interning
 from fedspectra.weighting import RoundWeigher, RoundWeights
+from fedspectra.weighting.direction import DirectionMeter, DirectionReference
 
 _COLLECTION_THRESHOLD = 5_000_000
 """Above the objects of a round, so that the cycle collector runs between rounds."""
@@ -37,18 +39,24 @@ class _Round:
         self.start = start
         self._segment_directory = segment_directory
         self._contributions: dict[ClientId, Contribution] = {}
+        self._meters: dict[int, DirectionMeter] = {}
         self._weigher = RoundWeigher(
             start.parent_state, start.policy, start.parent_version, start.revoked_clients
         )
 
-    def add_updates(self, updates: list[messages.PendingUpdate]) -> set[str]:
+    def add_updates(
+        self, updates: list[messages.PendingUpdate], references: dict[int, DirectionReference]
+    ) -> set[str]:
+        self._meters |= {version: DirectionMeter(each) for version, each in references.items()}
         contributions, damaged_segments = [], set()
         reader = SegmentReader(self._segment_directory, (update.segment for update in updates))
         with contextlib.closing(reader):
             for update in updates:
                 if body := reader.read_update(update.segment, update.stored):
-                    metadata = decode_update_suffix(body[get_encoded_length(body) :])
-                    contributions.append(_create_contribution(update, metadata))
+                    metadata = decode_update_suffix(body[(length := get_encoded_length(body)) :])
+                    meter = self._meters.get(update.stored.base_version)
+                    direction = meter.measure_update(memoryview(body)[:length]) if meter else None
+                    contributions.append(_create_contribution(update, metadata, direction))
                 else:
                     damaged_segments.add(update.segment)
         if not damaged_segments:
@@ -87,7 +95,9 @@ class _Round:
         return _Round(self._segment_directory, start)
 
 
-def _create_contribution(update: messages.PendingUpdate, metadata: UpdateMetadata) -> Contribution:
+def _create_contribution(
+    update: messages.PendingUpdate, metadata: UpdateMetadata, direction: Direction | None
+) -> Contribution:
     stored, report = update.stored, metadata.report
     return Contribution(
         client_id=stored.client_id,
@@ -108,6 +118,8 @@ def _create_contribution(update: messages.PendingUpdate, metadata: UpdateMetadat
         counterparty_counts=report.counterparty_counts,
         ready_proposal=report.ready_proposal,
         holds_version=report.holds_version,
+        has_faulty_columns=report.has_faulty_columns,
+        direction=direction,
     )
 
 
@@ -122,8 +134,8 @@ def serve_requests(segment_directory: Path) -> None:
                     successor = _Round(segment_directory, start)
                 current, successor = successor, None
                 _send_reply(None)
-            case messages.AddUpdates(updates):
-                _send_reply(current.add_updates(updates))
+            case messages.AddUpdates(updates, references):
+                _send_reply(current.add_updates(updates, references))
             case messages.WeighUpdates(seal):
                 _send_reply(current.weigh_updates(seal))
             case messages.EncodeWeights():

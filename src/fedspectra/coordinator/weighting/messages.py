@@ -8,6 +8,7 @@ from fedspectra.coordinator.pipeline.publication import EncodedContributors
 from fedspectra.coordinator.rounds.records import Seal, StoredUpdate
 from fedspectra.protocol.base import ClientId, Message
 from fedspectra.protocol.policy import Policy
+from fedspectra.weighting.direction import DirectionReference
 
 LENGTH_PREFIX = struct.Struct("<Q")
 
@@ -34,6 +35,8 @@ class AddUpdates(Message, frozen=True, tag=True):
     """Read and score `updates`."""
 
     updates: list[PendingUpdate]
+    references: dict[int, DirectionReference]
+    """By base version. Each applies until the next `StartRound`."""
 
 
 class WeighUpdates(Message, frozen=True, tag=True):

@@ -16,6 +16,7 @@ from fedspectra.coordinator.weighting import messages
 from fedspectra.protocol.base import ClientId
 from fedspectra.protocol.errors import UnavailableError
 from fedspectra.protocol.wire import RELEASE
+from fedspectra.weighting.direction import DirectionReference
 
 Reply = TypeVar("Reply")
 
@@ -60,9 +61,11 @@ class WeightingProcess:
         """Prepare a round. After any failure, this must be the next request."""
         await self._send_request(start, NoneType)
 
-    async def add_updates(self, updates: list[messages.PendingUpdate]) -> set[str]:
+    async def add_updates(
+        self, updates: list[messages.PendingUpdate], references: dict[int, DirectionReference]
+    ) -> set[str]:
         """Read and score `updates`, or add none and return the missing or damaged segments."""
-        return await self._send_request(messages.AddUpdates(updates), set[str])
+        return await self._send_request(messages.AddUpdates(updates, references), set[str])
 
     async def weigh_updates(self, seal: Seal) -> dict[ClientId, float]:
         """Return the coefficient of each added update in the sum: weight x clip factor."""

@@ -8,7 +8,12 @@ from pathlib import Path
 import numpy as np
 from msgspec.structs import replace
 
-from fedspectra.detection.incidents import apply_corrections, get_open_incident, reopen_revoked_drop
+from fedspectra.detection.incidents import (
+    ACCOUNT_KINDS,
+    apply_corrections,
+    get_open_incident,
+    reopen_revoked_drop,
+)
 from fedspectra.graph.version import Graph
 from fedspectra.kernels.threads import use_background_pool
 from fedspectra.protocol.errors import StorageError
@@ -383,8 +388,7 @@ def _list_row_incidents(incidents: Sequence[Incident]) -> tuple[Incident, ...]:
     return tuple(
         each
         for each in incidents
-        if each.kind not in ("labels", "features")
-        and not (each.kind == "stale" and each.is_accepted)
+        if each.kind not in ACCOUNT_KINDS and not (each.kind == "stale" and each.is_accepted)
     )
 
 

@@ -1,0 +1,114 @@
+import dataclasses
+
+import numpy as np
+import polars as pl
+import pytest
+from msgspec.structs import replace
+
+from benchmarks.model_safety.columns import generate_days
+from fedspectra.client.feature_monitor import FeatureMonitor
+from fedspectra.client.scored_graphs import ScoredGraphs
+from fedspectra.client.updates import create_report
+from fedspectra.graph.build import build_graph
+from fedspectra.protocol.model import ModelSpec
+from fedspectra.protocol.policy import Policy
+from fedspectra.protocol.signature import Diagnosis
+from fedspectra.protocol.update import ModelVersion, Update
+
+TABLES = [*generate_days(1000, 70, seed=0)]
+VERSION = ModelVersion(1, Policy(model=ModelSpec(feature_names=())), {}, None)
+DIAGNOSIS = Diagnosis(kind="features", rate=1, first_snapshot=2, evidence={"feature_columns": 4.0})
+
+
+def check_table(directory, table):
+    """Return the messages of a restarted monitor."""
+    transfers = table.head(2).select(src="account_id", dst=pl.col("account_id").reverse())
+    return (
+        FeatureMonitor(directory)
+        .record_snapshot(build_graph(table, transfers), VERSION)
+        .list_messages(())
+    )
+
+
+@pytest.mark.parametrize(
+    ("columns", "expected"),
+    [
+        ({"age": pl.when(pl.col("account_id") % 10 == 0).then("age")}, ['"age" is empty for 90%']),
+        ({"tenure_days": pl.col("tenure_days") / 30}, ['"tenure_days" has 0.033']),
+        (
+            {"month_2": "month_3", "month_3": "month_2"},
+            [
+                '"month_2" has the earlier values of "month_3"',
+                '"month_3" has the earlier values of "month_2"',
+            ],
+        ),
+        ({"account_id": pl.col("account_id").shuffle(0)}, ['"age", "segment", "tenure_days"']),
+    ],
+)
+def test_fault_names_its_columns_until_it_is_fixed(tmp_path, columns, expected):
+    assert check_table(tmp_path, TABLES[0]) == []
+
+    for table in TABLES[1:4]:
+        messages = check_table(tmp_path, table.with_columns(**columns))
+        assert len(messages) == len(expected) and all(map(str.__contains__, messages, expected))
+
+    assert check_table(tmp_path, TABLES[4]) == []
+
+
+def test_weekends_month_ends_and_churn_are_no_fault(tmp_path):
+    assert not any(check_table(tmp_path, table) for table in TABLES)
+
+
+@pytest.mark.parametrize(
+    "table",
+    [
+        pytest.param(TABLES[1].with_columns(pl.col("account_id") + 10_000), id="other ids"),
+        pytest.param(TABLES[1].rename({"age": "new"}), id="other features"),
+        pytest.param(TABLES[1].sample(fraction=1, shuffle=True, seed=0), id="other order"),
+        pytest.param(
+            pl.concat([TABLES[1], TABLES[1].with_columns(pl.col("account_id") + 10_000)]),
+            id="merger",
+        ),
+    ],
+)
+def test_changed_table_is_no_fault(tmp_path, table):
+    assert check_table(tmp_path, TABLES[0]) == check_table(tmp_path, table) == []
+
+
+def test_damaged_profile_is_replaced(tmp_path, caplog):
+    (tmp_path / "feature-profile.npz").write_bytes(b"PK")
+
+    assert check_table(tmp_path, TABLES[0]) == [] and "is unreadable" in caplog.text
+    assert check_table(tmp_path, TABLES[1].with_columns(pl.col("age") * 12))
+
+
+def test_only_the_banks_own_report_names_the_column_and_an_acceptance_ends_the_fault(
+    tmp_path, files
+):
+    graphs, name = (
+        ScoredGraphs(tmp_path),
+        max(files.policy.model.feature_names, key=lambda each: files.accounts[each].n_unique()),
+    )
+    files.ingest_into(graphs)
+    healthy = create_report(graphs.current, None)
+    files.accounts.with_columns(pl.col(name) * 100).write_parquet(files.source.accounts)
+
+    files.ingest_into(graphs)
+
+    report = create_report(graphs.current, None)
+    assert report.has_faulty_columns and not healthy.has_faulty_columns
+    assert report.scores.keys() <= healthy.scores.keys() and name not in repr(report)
+    version = files.create_version(1, Update(report.graph_version, {}, report, None), DIAGNOSIS)
+    (incident_report,) = FeatureMonitor(tmp_path).create_reports(version.entry)
+    assert f'Column "{name}" has 100 times' in incident_report.evidence[0]
+
+    accepted = replace(version.entry.incidents[0], is_accepted=True, closed_version=2)
+    entry = replace(version.entry, incidents=(accepted,), diagnosis=None)
+    assert not create_report(graphs.current, entry).has_faulty_columns
+    version = dataclasses.replace(version, version=2, entry=entry)
+    files.append_part()
+    graphs.ingest_snapshot(files.source, version)
+    assert not create_report(graphs.current, None).has_faulty_columns
+    files.accounts.with_columns(pl.col(name) * np.float32(1e4)).write_parquet(files.source.accounts)
+    graphs.ingest_snapshot(files.source, version)
+    assert create_report(graphs.current, entry).has_faulty_columns
