@@ -62,7 +62,7 @@ async def test_failure_of_the_weighting_process_names_its_cause(tmp_path):
         policy=Policy(model=ModelSpec(feature_names=("x",))),
         revoked_clients=(),
     )
-    async with WeightingProcess(tmp_path, tmp_path) as process:
+    async with WeightingProcess(tmp_path) as process:
         with pytest.raises(UnavailableError, match="the detector state is damaged"):
             await process.start_round(start)
         await process.start_round(
