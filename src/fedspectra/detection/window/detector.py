@@ -7,9 +7,9 @@ which has many of the same rows and the same peculiarities.
 import math
 from collections.abc import Collection, Sequence
 
+import numpy as np
 from msgspec.structs import replace
 
-from fedspectra.arrays import Float64Array
 from fedspectra.detection.incidents import Finding
 from fedspectra.detection.parameters import PARAMETERS
 from fedspectra.detection.state import BankState
@@ -33,8 +33,10 @@ class WindowDetector:
     def __init__(self, records: Collection[WindowRecord], margins: Margins) -> None:
         self._reference, self._margins = Reference(records), margins
         # This needs no contribution, so it need not wait for one. The list keeps the ids valid.
-        self._exported = [record for record in records if not record.is_appending]
-        self._archived = self._archive_windows(self._exported)
+        self._records, self._findings = [*records], dict[int, Finding]()
+        findings = self._create_findings(self._records)
+        self._findings = dict(zip(map(id, self._records), findings, strict=True))
+        self._archived = self._archive_windows([each for each in records if not each.is_appending])
 
     def assess_banks(
         self, banks: Sequence[BankState], contributions: Sequence[Contribution], version: int
@@ -109,10 +111,13 @@ class WindowDetector:
         return archived
 
     def _create_findings(self, records: Sequence[WindowRecord]) -> list[Finding]:
-        if not records:
-            return []
-        scores = self.score_records(records)
-        return list(map(_create_finding, records, scores.levels.T, scores.sizes.T))
+        """Score only those of `records` that are not the parent's own."""
+        findings = {}
+        if unscored := [each for each in records if id(each) not in self._findings]:
+            scores = self.score_records(unscored)
+            new_findings = map(_create_finding, unscored, *_select_main_tests(scores))
+            findings = dict(zip(map(id, unscored), new_findings, strict=True))
+        return [findings.get(id(each)) or self._findings[id(each)] for each in records]
 
     def _remove_shift(self, scores: Signature) -> Signature:
         shifts = zip(NAMES, self._reference.shift.ravel().tolist(), strict=True)
@@ -134,14 +139,29 @@ def _get_alarm_level(record: WindowRecord) -> float:
     return 1.0 if record.delivery == "exports" else PARAMETERS.stream_window_level
 
 
-def _create_finding(record: WindowRecord, levels: Float64Array, sizes: Float64Array) -> Finding:
-    """Return the finding of the bank of `record`, given the level and the size of each test."""
-    index = levels.argmax()
-    level, alarm_level = max(float(levels[index]), 0.0), _get_alarm_level(record)
-    is_main = (KINDS[:, 0] != "drop") & (levels >= PARAMETERS.window_release_level)
-    is_main &= sizes >= PARAMETERS.main_fault_share * sizes[index]
-    index = (levels * is_main).argmax() if is_main.any() else index
-    hypothesis, size = TESTS[index].hypothesis, max(float(sizes[index]), 0.0)
+def _select_main_tests(
+    scores: WindowScores,
+) -> tuple[list[float], list[int], list[float], list[float]]:
+    """Return each bank's highest level, and the index, level and size of its main fault's test."""
+    levels, sizes, banks = scores.levels, scores.sizes, np.arange(scores.levels.shape[1])
+    highest = levels.argmax(axis=0)
+    is_main = (KINDS != "drop") & (levels >= PARAMETERS.window_release_level)
+    is_main &= sizes >= PARAMETERS.main_fault_share * sizes[highest, banks]
+    main = np.where(is_main.any(axis=0), (levels * is_main).argmax(axis=0), highest)
+    return (
+        levels[highest, banks].tolist(),
+        main.tolist(),
+        levels[main, banks].tolist(),
+        sizes[main, banks].tolist(),
+    )
+
+
+def _create_finding(
+    record: WindowRecord, level: float, test_index: int, test_level: float, size: float
+) -> Finding:
+    """Return the finding of the bank of `record`, given its part of `_select_main_tests`."""
+    level, alarm_level = max(level, 0.0), _get_alarm_level(record)
+    hypothesis, size = TESTS[test_index].hypothesis, max(size, 0.0)
     rate = -math.expm1(-size) if hypothesis.kind == "drop" else math.expm1(min(size, 1.0))
     return Finding(
         kind=hypothesis.kind,
@@ -150,6 +170,6 @@ def _create_finding(record: WindowRecord, levels: Float64Array, sizes: Float64Ar
         is_alarmed=level >= alarm_level,
         is_recovering=False,
         rate=round(min(rate, 1.0), 3),
-        evidence={hypothesis.name: round(4 * float(levels[index]), 1)},
+        evidence={hypothesis.name: round(4 * test_level, 1)},
         first_snapshot=record.first_snapshot,
     )
