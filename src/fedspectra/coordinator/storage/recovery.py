@@ -54,7 +54,8 @@ class Recovery:
         self._loss_lock = asyncio.Lock()
         """Keeps one version from recording the loss of a state that another has recomputed."""
         self._verified_packs: set[Digest] = set()
-        self._verified_bytes = 0
+        self._scrubbed_bytes = 0
+        """Falls by `_SCRUB_BYTES` per step, so that large versions are scrubbed less often."""
         self._scrub_index = 0
         self._round = 0
         self._batch_count = 0
@@ -197,24 +198,27 @@ class Recovery:
 
     async def _scrub_versions(self) -> None:
         """Verify a few more versions, so that damage is found before the other copies are lost."""
-        self._verified_bytes = 0
+        self._scrubbed_bytes = max(self._scrubbed_bytes - _SCRUB_BYTES, 0)
         for _ in range(min(_SCRUB_VERSION_COUNT, len(self._chain.versions))):
-            if self._verified_bytes < _SCRUB_BYTES:
+            if self._scrubbed_bytes < _SCRUB_BYTES:
                 self._scrub_index = (self._scrub_index + 1) % len(self._chain.versions)
                 if self._scrub_index == 0:
                     self._store.disk.packs.clear_cache()
-                await self._recover_version(self._chain.versions[self._scrub_index])
+                version = self._chain.versions[self._scrub_index]
+                self._scrubbed_bytes += await self._recover_version(version)
 
-    async def _recover_version(self, version: int) -> None:
-        header = await self._chain.read_header(version)
+    async def _recover_version(self, version: int) -> int:
+        """Return the number of verified bytes."""
+        header, byte_count = await self._chain.read_header(version), 0
         for digest in filter(None, (self._chain.find_header_digest(version), *header.blob_digests)):
             try:
-                self._verified_bytes += len(await self._store.read_blob(digest, must_store=True))
+                byte_count += len(await self._store.read_blob(digest, must_store=True))
             except BlobNotFoundError as error:
                 is_state = digest == header.detector_state_digest
                 async with self._loss_lock:
                     if not (is_state and await recover_detector_state(self._store, header)):
                         await self._report_loss(digest, error)
+        return byte_count
 
     async def _report_loss(self, name: str, error: BlobNotFoundError) -> None:
         logger.error("%s", error)
@@ -222,7 +226,7 @@ class Recovery:
             await asyncio.to_thread(self._store.disk.record_loss, name)
 
 
-async def _recover_all(recover: Callable[[Item], Awaitable[None]], items: Iterable[Item]) -> None:
+async def _recover_all(recover: Callable[[Item], Awaitable[object]], items: Iterable[Item]) -> None:
     """Recover every item that can be recovered now, then raise the first failure."""
     iterator = iter(items)
     failures: list[Exception] = []
