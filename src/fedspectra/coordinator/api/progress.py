@@ -13,16 +13,15 @@ from fedspectra.protocol.wire import read_inactivity_timeout
 
 _TICK_INTERVAL = 0.05
 """Short, because one burst of interim replies to all banks would overflow a slow link's queue."""
-_REQUESTS_PER_INTERVAL = 800
-"""With more pending requests, each is checked less often, but at least once per interim reply."""
 
 
 @dataclass(slots=True)
 class _Progress:
     deadline: asyncio.Timeout
     check_availability: Callable[[], None]
+    interval: float
+    """Between two checks, each with an interim reply. It is a share of the client's timeout."""
     check_at: float
-    reply_at: float = 0.0
     failure: str | None = None
 
 
@@ -42,8 +41,9 @@ class ProgressReporter:
 
         If `check_availability` raises `UnavailableError` meanwhile, so does this call.
         """
+        interval = PROGRESS_INTERVAL * read_inactivity_timeout(request.headers) / INACTIVITY_TIMEOUT
         progress = self._pending[request] = _Progress(
-            asyncio.timeout(None), check_availability, time.monotonic() + PROGRESS_INTERVAL
+            asyncio.timeout(None), check_availability, interval, time.monotonic() + interval
         )
         try:
             async with progress.deadline:
@@ -58,21 +58,17 @@ class ProgressReporter:
         while True:
             await asyncio.sleep(_TICK_INTERVAL)
             now = time.monotonic()
-            load_factor = max(len(self._pending) / _REQUESTS_PER_INTERVAL, 1.0)
             for request, progress in self._pending.items():
                 if progress.check_at < now + _TICK_INTERVAL and progress.failure is None:
-                    _report_progress(request, progress, now, load_factor)
+                    _report_progress(request, progress, now)
 
 
-def _report_progress(request: Request, progress: _Progress, now: float, load_factor: float) -> None:
-    slowdown = read_inactivity_timeout(request.headers) / INACTIVITY_TIMEOUT
-    check_interval = min(load_factor, slowdown) * PROGRESS_INTERVAL
-    progress.check_at = now + check_interval
+def _report_progress(request: Request, progress: _Progress, now: float) -> None:
+    progress.check_at = now + progress.interval
     try:
         progress.check_availability()
     except UnavailableError as error:
         progress.failure = str(error)
         progress.deadline.reschedule(0)
-    if now >= progress.reply_at and request.headers.get("Prefer") == "processing":
+    if request.headers.get("Prefer") == "processing":
         request.send_interim_reply(HTTPStatus.PROCESSING)
-        progress.reply_at = now + slowdown * PROGRESS_INTERVAL - check_interval
