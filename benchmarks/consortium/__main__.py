@@ -22,7 +22,7 @@ def parse_options() -> argparse.Namespace:
     add("--quick", action="store_true", help="one run of 2 rounds, not three of 5")
     add("--repeats", type=int, help="runs of each system")
     add("--rounds", type=int, help="measured rounds per run")
-    add("--interval", type=float, help="seconds between rounds; 12 + banks / 300 + spread")
+    add("--interval", type=float, help="seconds between rounds; 12 + banks / 1000 + spread")
     add("--spread", type=float, default=0.0, help="seconds over which the updates arrive")
     add("--straggler-share", type=float, default=0.02, help="these train for 10 s, not 1 s")
     add("--model-kib", type=int, default=100, help="in float32; updates are float16")
@@ -44,7 +44,7 @@ def create_workload(options: argparse.Namespace) -> Workload:
         return workload
     return replace(
         workload,
-        round_interval=options.interval or 12 + options.banks / 300 + options.spread,
+        round_interval=options.interval or 12 + options.banks / 1000 + options.spread,
         work_seconds=1.0,
         spread_seconds=options.spread,
         straggler_share=options.straggler_share,

@@ -1,8 +1,10 @@
 """A group of banks without training: `client_process DIRECTORY INDEX...`."""
 
 import asyncio
+import functools
 import gc
 import sys
+from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 
 import msgspec
@@ -40,7 +42,8 @@ class BankGroup:
     def __init__(self, directory: Path, name: object) -> None:
         self._directory = directory
         self._workload = Workload.read(directory)
-        self._pattern = self._workload.create_pattern()
+        pattern = self._workload.create_pattern()
+        self._get_delta = functools.cache(lambda scale: (scale * pattern).astype(np.float16))
         self._trace = TraceWriter(directory, name)
         content = (directory / "reports.json").read_bytes()
         self._reports = msgspec.json.decode(content, type=list[list[ScoreReport]])
@@ -55,7 +58,7 @@ class BankGroup:
             report = reports[min(base.version, len(reports) - 1)]
             return Update(
                 graph_version=report.graph_version,
-                delta={"values": self._pattern * np.float32(get_update_scale(index, base.version))},
+                delta={"values": self._get_delta(get_update_scale(index, base.version))},
                 report=report,
                 validation=ValidationMetrics(auprc=0.5, loss=0.1),
             )
@@ -67,9 +70,18 @@ class BankGroup:
         )
 
 
+class InlineExecutor(ThreadPoolExecutor):
+    """On one core, and with files in memory, a thread would only add two context switches."""
+
+    def submit(self, function, /, *arguments, **options) -> Future:
+        (future := Future()).set_result(function(*arguments, **options))
+        return future
+
+
 async def main(directory: Path, indices: list[int]) -> None:
     # A real bank has its own process, whose collector does not traverse 1,000 banks' objects.
     gc.set_threshold(1_000_000)
+    asyncio.get_running_loop().set_default_executor(InlineExecutor())
     group, barrier = BankGroup(directory, indices[0]), asyncio.Barrier(len(indices))
     async with asyncio.TaskGroup() as tasks:
         for index in indices:

@@ -17,6 +17,8 @@ class Round(NamedTuple):
     """To the last punctual bank's download."""
     upload_seconds: float
     """To the last punctual bank's receipt. NaN for Flower, which gives none."""
+    commit_seconds: float
+    """To the first download."""
     missed_count: int
     """Punctual banks that did not download this version."""
 
@@ -34,7 +36,8 @@ def measure_round(workload: Workload, trace: Trace, version: int) -> Round:
     )
     punctual_count = sum(not workload.is_straggler(n) for n in range(workload.client_count))
     upload_seconds = max(receipts.values(), default=np.nan)
-    return Round(max(downloads.values()), upload_seconds, punctual_count - len(downloads))
+    first, last = min(downloads.values()), max(downloads.values())
+    return Round(last, upload_seconds, first, punctual_count - len(downloads))
 
 
 def _find_start(trace: Trace, version: int) -> float:
@@ -76,6 +79,7 @@ def summarize_runs(runs: Sequence[Measurement]) -> dict[str, object]:
         "slowest_round_seconds": max(each.seconds for each in rounds),
         "run_medians": medians,
         "upload_seconds": np.median([each.upload_seconds for each in rounds]),
+        "commit_seconds": np.median([each.commit_seconds for each in rounds]),
         "most_missed_banks": max(each.missed_count for each in rounds),
         "rounds_per_hour": np.median([run.rounds_per_hour for run in runs]),
         "cpu_seconds_per_round": np.median([run.cpu_seconds_per_round for run in runs]),
