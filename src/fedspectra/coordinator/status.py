@@ -87,8 +87,8 @@ def describe_round(
     elif not counts:
         reason = "No bank is enrolled."
     elif phase == "quorum" and not missing_share:
-        needed = f"{len(state.quorum_clients)} of the {contributor_count} contributors"
-        if len(state.quorum_clients) >= contributor_count:
+        needed = f"{state.quorum_client_count} of the {contributor_count} contributors"
+        if state.quorum_client_count >= contributor_count:
             needed = "1 of the 2 trained updates"
         awaited = name_clients(missing) or "another bank with labels"
         reason = f"The round has {needed} that it needs. Waiting for {awaited}."

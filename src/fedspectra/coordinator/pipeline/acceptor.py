@@ -8,7 +8,7 @@ from collections import deque
 from collections.abc import Set
 from typing import NamedTuple
 
-from fedspectra.coordinator.concurrency import Signal
+from fedspectra.coordinator.concurrency import CoalescedCall, Signal
 from fedspectra.coordinator.load.monitor import LoadMonitor
 from fedspectra.coordinator.load.window import MIN_TRANSFER_COUNT
 from fedspectra.coordinator.pipeline.validation import ValidatedUpdate
@@ -19,6 +19,7 @@ from fedspectra.coordinator.rounds.records import (
     Batch,
     Deferral,
     DeferralReason,
+    Notes,
     StaleRejection,
     StoredUpdate,
 )
@@ -35,9 +36,9 @@ from fedspectra.protocol.wire import Receipt, RejectedError
 _WORKER_COUNT = 10
 _MAX_PARTIAL_BATCH_COUNT = 3
 """Further batches start only if they are full, so that small updates share a transaction."""
-_BATCH_INTERVAL_PER_BANK = 10e-6
-"""Each record costs every replica time in proportion to the number of banks, so partial batches
-start this many seconds apart per enrolled bank."""
+_INTERVAL_PER_RECORD = 0.0005
+"""Each transaction makes etcd read all records of the round. So records that are not full start
+this many seconds apart per earlier one, and a round of 200 s has at most about 1,500."""
 _MAX_BATCH_BYTES = 9 << 20
 _MAX_REMOTE_BATCH_BYTES = 2 << 20
 """A larger batch can take seconds on a connection that has carried only small ones."""
@@ -53,7 +54,7 @@ _REJECTION_RECORD_TIMEOUT = 1.0
 DEFERRAL_TIMEOUT = 10.0
 """After this, a deferred update is refused, so that its bank can try to train again."""
 _DEFERRAL_POLL_INTERVAL = 0.1
-_MAX_DEFERRED_BYTES = 128 << 20
+_MAX_DEFERRED_BYTES = 512 << 20
 
 
 class DeferredUpdateError(RejectedError):
@@ -78,6 +79,12 @@ class _Submission(NamedTuple):
     queued_at: float
 
 
+class _HeldUpdate(NamedTuple):
+    update: ValidatedUpdate
+    state: RoundState
+    deadline: float
+
+
 class Acceptor:
     """Turns validated updates into receipts."""
 
@@ -97,6 +104,11 @@ class Acceptor:
         self._next_partial_batch_at = 0.0
         self._queue: deque[_Submission] = deque()
         self._queued = asyncio.Event()
+        self._unwritten_notes: dict[StaleRejection | Deferral, None] = {}
+        self._write_notes = CoalescedCall(self._append_notes)
+        self._next_notes_at = 0.0
+        self._held_updates: dict[asyncio.Future[None], _HeldUpdate] = {}
+        self._deferral_cache: tuple[RoundState | None, dict[object, bool]] = None, {}
         self._deferred_bytes = 0
         self._first_deferral = (0, 0.0)
         """The latest round in which this replica has deferred an update, and when it first did."""
@@ -144,9 +156,9 @@ class Acceptor:
                 if basis.state.deferrals.get(client_id) == reason:
                     noted_round = basis.state.round
                 if noted_round != basis.state.round:
-                    await self._metadata.append_record(basis, Deferral(client_id, reason))
+                    await self._record_note(Deferral(client_id, reason))
                 else:
-                    await self._metadata.changed.wait(_DEFERRAL_POLL_INTERVAL)
+                    await self._hold_update(_HeldUpdate(update, basis.state, deadline))
                 try:
                     return await self.accept_update(update)
                 except DeferredUpdateError:
@@ -163,14 +175,56 @@ class Acceptor:
     async def run(self) -> None:
         """Record batches, until cancelled."""
         async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._write_notes.run())
+            tasks.create_task(self._release_held_updates())
             for _ in range(_WORKER_COUNT):
                 tasks.create_task(self._record_batches())
+
+    async def _record_note(self, note: StaleRejection | Deferral) -> None:
+        """Try to add `note` to the open round, in one transaction with all concurrent ones."""
+        self._unwritten_notes[note] = None
+        try:
+            await self._write_notes()
+        finally:
+            self._unwritten_notes.pop(note, None)
+
+    async def _append_notes(self) -> None:
+        await asyncio.sleep(self._next_notes_at - time.monotonic())
+        basis = await self._get_open_view()
+        notes, self._unwritten_notes = tuple(self._unwritten_notes), {}
+        self._next_notes_at = time.monotonic() + _INTERVAL_PER_RECORD * self._metadata.record_count
+        try:
+            if notes:
+                await self._metadata.append_record(basis, Notes(notes))
+        except UnavailableError:  # The replica is unready, which ends the waiting requests.
+            await asyncio.sleep(_DEFERRAL_POLL_INTERVAL)
+
+    async def _hold_update(self, held: _HeldUpdate) -> None:
+        """Return at the deadline of `held`, or once the round may be able to use its update."""
+        self._held_updates[released := asyncio.get_running_loop().create_future()] = held
+        try:
+            await released
+        finally:
+            del self._held_updates[released]
+
+    async def _release_held_updates(self) -> None:
+        while True:
+            await self._metadata.changed.wait(_DEFERRAL_POLL_INTERVAL)
+            state, now = (await self._get_consistent_view()).state, time.monotonic()
+            for released, (update, held_state, deadline) in self._held_updates.items():
+                if not released.done() and (
+                    now > deadline
+                    or state.head is not held_state.head  # Also after a change of an enrollment.
+                    or update.key.client_id in state.updates
+                    or not self._is_deferred(state, update)
+                ):
+                    released.set_result(None)
 
     def _decide_recording(
         self, basis: StateView, update: ValidatedUpdate
     ) -> Receipt | RejectedError | Admission:
         """Like `_decide_admission`, with the conditions on the sender's key and on the delta."""
-        state, policy = basis.state, self._chain.latest.policy.rounds
+        state = basis.state
         if (decision := self._decide_admission(basis, update.key)) is not Admission.RECORD:
             return decision
         if error := admission.check_enrollment(state, update.key.client_id, update.key_digest):
@@ -179,15 +233,20 @@ class Acceptor:
             return RejectedError(
                 "invalid", f"the update lacks the tensors of base version {update.key.base_version}"
             )
-        if not state.head.seal and is_deferred(
-            state,
-            policy,
-            update.key.client_id,
-            update.untrained_reason,
-            self._get_awaited_clients(state),
-        ):
+        if not state.head.seal and self._is_deferred(state, update):
             return DeferredUpdateError(update)
         return decision
+
+    def _is_deferred(self, state: RoundState, update: ValidatedUpdate) -> bool:
+        """Cache `is_deferred`, which is the same for all untrained updates with one reason."""
+        if self._deferral_cache[0] is not state:
+            self._deferral_cache = state, {}
+        cache, awaited = self._deferral_cache[1], self._get_awaited_clients(state)
+        client_id, reason = update.key.client_id, update.untrained_reason
+        if (key := (reason, bool(awaited), reason is None and client_id)) not in cache:
+            policy = self._chain.latest.policy.rounds
+            cache[key] = is_deferred(state, policy, client_id, reason, awaited)
+        return cache[key]
 
     def _get_awaited_clients(self, state: RoundState) -> Set[ClientId]:
         """Return the clients whose trained updates the deferred unlabelled ones wait for."""
@@ -244,7 +303,7 @@ class Acceptor:
                 continue
             if not (submissions := self._take_submissions(basis)):
                 continue
-            interval = _BATCH_INTERVAL_PER_BANK * len(basis.state.enrollments)
+            interval = _INTERVAL_PER_RECORD * self._metadata.record_count
             self._next_partial_batch_at = time.monotonic() + interval
             failure = None
             self._active_batch_count += 1
@@ -358,9 +417,8 @@ class Acceptor:
         rejection = StaleRejection(key.client_id, key.base_version)
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(_REJECTION_RECORD_TIMEOUT):
-                basis = await self._get_open_view()
-                if all(noted.client_id != key.client_id for noted in basis.state.rejections):
-                    await self._metadata.append_record(basis, rejection)
+                if key.client_id not in (await self._get_open_view()).state.rejected_clients:
+                    await self._record_note(rejection)
         return RejectedError(
             "stale",
             f"base_version {key.base_version} is too old: the latest version is "

@@ -1,12 +1,14 @@
 """When this replica saw the events of the current round. No other replica's clock matters."""
 
 import itertools
+import math
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
-from fedspectra.coordinator.rounds.sealing import Arrivals
+from fedspectra.coordinator.rounds.sealing import WAITING_SHARE, Arrivals
 from fedspectra.coordinator.rounds.state import RoundState
 from fedspectra.coordinator.storage.chain import VersionChain
+from fedspectra.protocol.base import ClientId
 
 
 class RoundClock:
@@ -15,7 +17,10 @@ class RoundClock:
     def __init__(self, chain: VersionChain, get_max_commit_age: Callable[[float], float]) -> None:
         self.arrivals = Arrivals(0.0, 0.0)
         self.sealed_at: float | None = None
+        self.slow_clients: set[ClientId] = set()
+        """Their latest update came after `WAITING_SHARE` of the interval in which it was begun."""
         self._round: int | None = None
+        self._previous_start = -math.inf
         self._chain = chain
         self._get_max_commit_age = get_max_commit_age
         self._starts_at = self._observed_at = 0.0
@@ -40,6 +45,7 @@ class RoundClock:
                 commit_age = min(commit_age, self._get_max_commit_age(self._observed_at))
             delay = max(state.head.start_delay - commit_age, 0.0)
             self._unobserved_time = max(commit_age - state.head.start_delay, 0.0)
+            self._previous_start = self._starts_at if self._round == state.round - 1 else -math.inf
             self._round, self._starts_at = state.round, time.monotonic() + delay
             self.arrivals, self.sealed_at, self._update_count = Arrivals(0.0, 0.0), None, 0
         self._observed_at = time.monotonic()
@@ -51,7 +57,9 @@ class RoundClock:
         if len(state.updates) > self._update_count:
             # The round does not wait for stragglers, so their updates must not prolong it.
             punctual_clients = self._chain.latest.punctual_clients if self._chain.versions else None
-            new_clients = itertools.islice(state.updates, self._update_count, None)
+            new_count = len(state.updates) - self._update_count
+            new_clients = [*itertools.islice(reversed(state.updates), new_count)]
+            self._update_slow_clients(state, new_clients)
             if not self._update_count:
                 self.arrivals = Arrivals(elapsed, elapsed)
             elif punctual_clients is None or not punctual_clients.isdisjoint(new_clients):
@@ -61,3 +69,15 @@ class RoundClock:
             self.sealed_at = None
         elif self.sealed_at is None:
             self.sealed_at = self.get_elapsed()
+
+    def _update_slow_clients(self, state: RoundState, client_ids: Iterable[ClientId]) -> None:
+        """Note when the updates of `client_ids` have arrived, which is now."""
+        if not self._chain.versions:
+            return
+        limit = WAITING_SHARE * self._chain.latest.policy.rounds.round_interval
+        is_late = math.inf > time.monotonic() - self._previous_start > limit
+        for client_id in client_ids:
+            if is_late and state.updates[client_id].stored.base_version < state.version:
+                self.slow_clients.add(client_id)
+            else:
+                self.slow_clients.discard(client_id)

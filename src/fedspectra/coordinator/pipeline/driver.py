@@ -99,9 +99,9 @@ class RoundDriver:
         self.clock.observe_state(state)
         if self.clock.sealed_at is not None:
             return SealDecision("aggregating", self.clock.sealed_at)
-        latest = self._chain.latest
+        latest, clock = self._chain.latest, self.clock
         return sealing.decide_seal(
-            state, latest.policy.rounds, latest.punctual_clients, self.clock.arrivals
+            state, latest.policy.rounds, latest.punctual_clients, clock.arrivals, clock.slow_clients
         )
 
     async def run(self) -> None:

@@ -39,9 +39,10 @@ def is_deferred(
     # The first trained update would block a round of unlabelled ones.
     if can_seal(state, policy):
         return True
-    others = state.account_counts.keys() - state.updates.keys() - {client_id}
-    return all(state.deferrals.get(key) != "trained" for key in others) and (
-        bool(state.updates) or _is_unlabelled_round(state, policy, awaited_clients)
+    return (bool(state.updates) or _is_unlabelled_round(state, policy, awaited_clients)) and all(
+        key == client_id or key in state.updates or key not in state.account_counts
+        for key, offer in state.deferrals.items()
+        if offer == "trained"
     )
 
 
@@ -67,13 +68,11 @@ def check_round_change(
 def _is_unlabelled_round(
     state: RoundState, policy: RoundPolicy, awaited_clients: Set[ClientId]
 ) -> bool:
-    counts = state.account_counts
-    unlabelled = {key for key, reason in state.deferrals.items() if reason == "unlabelled"}
-    offered = (unlabelled | state.quorum_clients) & counts.keys()
-    return (
-        counts.keys().isdisjoint(awaited_clients - state.updates.keys() - state.deferrals.keys())
-        and len(offered) >= min(policy.min_contributors, len(counts))
-        and is_quorum_share(
-            sum(counts[key] for key in offered), state.enrolled_account_count, policy.quorum_percent
-        )
+    counts, updates, deferrals = state.account_counts, state.updates, state.deferrals
+    if any(key in counts and not (key in updates or key in deferrals) for key in awaited_clients):
+        return False
+    unlabelled = {key for key, reason in deferrals.items() if reason == "unlabelled"}
+    offered = (unlabelled | (updates.keys() - state.failed_clients)) & counts.keys()
+    return len(offered) >= min(policy.min_contributors, len(counts)) and is_quorum_share(
+        sum(counts[key] for key in offered), state.enrolled_account_count, policy.quorum_percent
     )

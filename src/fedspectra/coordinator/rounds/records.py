@@ -59,7 +59,13 @@ class Deferral(Message, frozen=True, tag="deferral"):
     reason: DeferralReason
 
 
-RoundRecord = Batch | StaleRejection | Deferral
+class Notes(Message, frozen=True, tag="notes"):
+    """Several notes in one record."""
+
+    notes: tuple[StaleRejection | Deferral, ...]
+
+
+RoundRecord = Batch | StaleRejection | Deferral | Notes
 
 
 class OverdueClient(Message, frozen=True):

@@ -11,6 +11,8 @@ from fedspectra.protocol.status import RoundPhase
 
 PUNCTUAL_STALENESS = 1
 """A round waits for the previous round's contributors with at most this staleness."""
+WAITING_SHARE = 0.25
+"""In this first part of a paced round, waiting does not delay the next one."""
 
 _MAX_STRAGGLER_SHARE = 0.04
 _MIN_FAILOVER_SHARE = 0.1
@@ -45,7 +47,7 @@ def needs_two_trained_updates(state: RoundState, policy: RoundPolicy) -> bool:
 def can_seal(state: RoundState, policy: RoundPolicy) -> bool:
     """Return whether the accepted updates may become a version."""
     return (
-        len(state.quorum_clients) >= min(policy.min_contributors, len(state.account_counts))
+        state.quorum_client_count >= min(policy.min_contributors, len(state.account_counts))
         and has_quorum(state, policy.quorum_percent)
         and not (state.trained_count == 1 and needs_two_trained_updates(state, policy))
     )
@@ -56,16 +58,17 @@ def decide_seal(
     policy: RoundPolicy,
     punctual_clients: Set[ClientId] | None,
     arrivals: Arrivals,
+    slow_clients: Set[ClientId] = frozenset(),
 ) -> SealDecision:
     """Return when to seal the open round, and what it waits for until then.
 
     `punctual_clients` is None if the head is not the result of a round. Only they are waited
     for: any other client is known to be slow or down, or is still training on an older version.
+    `slow_clients` have recently needed more than `WAITING_SHARE` of the interval.
     """
-    missing = state.account_counts.keys() - state.updates.keys()
     if not can_seal(state, policy):
         return SealDecision("quorum", math.inf)
-    if not missing:
+    if not (missing := state.account_counts.keys() - state.updates.keys()):
         return SealDecision("clients", 0.0)
     if state.head.header.round == 0:
         # Version 1 takes the detector's reference from its own contributors, and the banks may
@@ -77,14 +80,15 @@ def decide_seal(
         return SealDecision("overdue_client", policy.round_deadline)
     expected = state.account_counts.keys() if punctual_clients is None else punctual_clients
     quiet_period = _DEFERRED_QUIET_PERIOD if missing & state.deferrals.keys() else 0.0
-    if late_count := len(missing.intersection(expected)):
-        late_share = late_count / len(expected)
+    if late_clients := missing & expected:
+        late_share = len(late_clients) / len(expected)
         quiet_period = max(quiet_period, compute_quiet_period(late_share, arrivals.latest))
     if not quiet_period:
         return SealDecision("clients", 0.0)
     due = arrivals.latest + quiet_period
-    # In the first quarter of a paced round, waiting does not delay the next one.
-    return SealDecision("clients", min(max(due, policy.round_interval / 4), policy.round_deadline))
+    if not (late_clients and late_clients <= slow_clients):
+        due = max(due, WAITING_SHARE * policy.round_interval)
+    return SealDecision("clients", min(due, policy.round_deadline))
 
 
 def compute_quiet_period(late_share: float, elapsed: float) -> float:

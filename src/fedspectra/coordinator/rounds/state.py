@@ -1,5 +1,6 @@
 """The replicated state at one etcd revision, and the transitions of its head."""
 
+import itertools
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field, replace
 from functools import cached_property
@@ -13,6 +14,7 @@ from fedspectra.coordinator.rounds.records import (
     Deferral,
     DeferralReason,
     Head,
+    Notes,
     OverdueClient,
     RoundRecord,
     Seal,
@@ -45,7 +47,7 @@ class RoundState:
     enrollments: Mapping[ClientId, Enrollment]
     batches: tuple[Batch, ...] = ()
     rejections: tuple[StaleRejection, ...] = ()
-    updates: Mapping[ClientId, AcceptedUpdate] = field(default_factory=dict)
+    updates: dict[ClientId, AcceptedUpdate] = field(default_factory=dict)
     deferrals: Mapping[ClientId, DeferralReason] = field(default_factory=dict)
 
     @property
@@ -97,9 +99,17 @@ class RoundState:
         }
 
     @cached_property
-    def quorum_clients(self) -> set[ClientId]:
-        """The clients with an accepted update, except those whose training has failed."""
-        return {key for key in self.updates if self.untrained_reasons.get(key) != "failed"}
+    def failed_clients(self) -> frozenset[ClientId]:
+        """The clients whose accepted update does not count for the quorum."""
+        return frozenset(key for key, each in self.untrained_reasons.items() if each == "failed")
+
+    @property
+    def quorum_client_count(self) -> int:
+        return len(self.updates) - len(self.failed_clients)
+
+    @cached_property
+    def rejected_clients(self) -> frozenset[ClientId]:
+        return frozenset(each.client_id for each in self.rejections)
 
     @property
     def trained_count(self) -> int:
@@ -107,7 +117,7 @@ class RoundState:
 
     @cached_property
     def reported_account_count(self) -> int:
-        return sum(map(self.account_counts.__getitem__, self.quorum_clients))
+        return _sum_accounts(self, self.updates.keys() - self.failed_clients)
 
 
 def has_quorum(state: RoundState, quorum_percent: int) -> bool:
@@ -127,7 +137,9 @@ def apply_records(state: RoundState, records: Iterable[RoundRecord]) -> RoundSta
     """Return `state` with `records`, which are in revision order. No update is ever replaced."""
     batches, rejections, updates = list(state.batches), list(state.rejections), dict(state.updates)
     deferrals = dict(state.deferrals)
-    for record in records:
+    added: dict[ClientId, UntrainedReason | None] = {}
+    groups = (each.notes if isinstance(each, Notes) else (each,) for each in records)
+    for record in itertools.chain.from_iterable(groups):
         if isinstance(record, Deferral):
             deferrals[record.client_id] = record.reason
             continue
@@ -137,16 +149,44 @@ def apply_records(state: RoundState, records: Iterable[RoundRecord]) -> RoundSta
         batches.append(record)
         for stored in record.updates:
             update = AcceptedUpdate(record, stored)
-            first = next(iter(updates.values()), update)
-            if not record.is_exclusive or update.untrained_reason == first.untrained_reason:
-                updates.setdefault(stored.client_id, update)
-    return replace(
+            reason, first = update.untrained_reason, next(iter(updates.values()), update)
+            if stored.client_id not in updates and not (
+                record.is_exclusive and reason != first.untrained_reason
+            ):
+                updates[stored.client_id], added[stored.client_id] = update, reason
+    result = replace(
         state,
         batches=tuple(batches),
         rejections=tuple(rejections),
         updates=updates,
         deferrals=deferrals,
     )
+    if added.keys() <= state.account_counts.keys():
+        _extend_cached_properties(result, state, added)
+    return result
+
+
+def _extend_cached_properties(
+    state: RoundState, previous: RoundState, added: Mapping[ClientId, UntrainedReason | None]
+) -> None:
+    """Derive them from those of `previous`, which lacks only the updates of `added`.
+
+    Computed anew, they would take a pass over all clients after each record.
+    """
+    failed_clients = {key for key, reason in added.items() if reason == "failed"}
+    reasons = {key: reason for key, reason in added.items() if reason}
+    vars(state).update(
+        account_counts=previous.account_counts,
+        enrolled_account_count=previous.enrolled_account_count,
+        untrained_reasons=previous.untrained_reasons | reasons,
+        failed_clients=previous.failed_clients | failed_clients,
+        reported_account_count=previous.reported_account_count
+        + _sum_accounts(previous, added.keys() - failed_clients),
+    )
+
+
+def _sum_accounts(state: RoundState, client_ids: Iterable[ClientId]) -> int:
+    return sum(map(state.account_counts.__getitem__, client_ids))
 
 
 def create_sealed_head(state: RoundState) -> Head:

@@ -170,6 +170,11 @@ class MetadataStore:
         self._apply_lock = asyncio.Lock()
         self._refresh_requested = asyncio.Event()
 
+    @property
+    def record_count(self) -> int:
+        """The number of records of the view's round."""
+        return len(self._record_keys)
+
     async def run(self) -> None:
         """Follow the other replicas' writes, until cancelled.
 
