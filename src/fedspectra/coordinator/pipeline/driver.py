@@ -218,13 +218,15 @@ class RoundDriver:
     async def _preload_updates(self) -> None:
         while True:
             state = self._metadata.view.state
-            is_aggregator = self._health.rank_replicas()[0] == self._name
-            self._metadata.follows_records = is_aggregator
-            if is_aggregator and state.head.seal is None:
+            rank = self._health.rank_replicas().index(self._name)
+            self._metadata.follows_records = rank == 0
+            # Between paced rounds, the next replica prepares too, which shortens a takeover.
+            if state.head.seal is None and rank <= (state.head.start_delay > 0):
+                basis = RoundState(state.head, state.enrollments) if rank else state
                 try:
                     await self._chain.wait_for_version(state.version)
                     if (parent := self._chain.latest).header.version == state.version:
-                        await self._aggregator.preload_updates(state, parent)
+                        await self._aggregator.preload_updates(basis, parent)
                 except (StorageError, UnavailableError) as error:
                     logger.debug("preloading failed; the aggregation repeats it: %s", error)
             if self._metadata.view.state is state:
