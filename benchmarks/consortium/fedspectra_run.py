@@ -81,7 +81,10 @@ class _Run:
         replicas, versions = self._replicas, self._workload.measured_versions
         async with OperatorClient(self._directory / "operator") as operator:
             replicas.start_stopped()
-            await asyncio.wait_for(operator.wait_for_version(0), processes.TIMEOUT)
+            started = asyncio.create_task(operator.wait_for_version(0))
+            async with asyncio.timeout(processes.TIMEOUT):
+                while not started.done():
+                    await self._poll_processes()
             with contextlib.ExitStack() as stack:
                 self._start_clients(stack)
                 await self._wait_for_downloads(versions[0] - 1)

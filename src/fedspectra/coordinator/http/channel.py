@@ -73,6 +73,11 @@ class Channel:
         self._writer.transport.abort()
 
     def _write_frame(self) -> None:
-        frame, self._unsent = pickle.dumps(self._unsent, pickle.HIGHEST_PROTOCOL), []
+        messages, self._unsent = self._unsent, []
+        try:
+            frame = pickle.dumps(messages, pickle.HIGHEST_PROTOCOL)
+        except Exception:
+            self.close()  # The worker then exits, so that no request waits for a lost message.
+            raise
         if not self._writer.is_closing():
             self._writer.writelines([_LENGTH_PREFIX.pack(len(frame)), frame])

@@ -104,7 +104,7 @@ class Acceptor:
         self._next_partial_batch_at = 0.0
         self._queue: deque[_Submission] = deque()
         self._queued = asyncio.Event()
-        self._unwritten_notes: dict[StaleRejection | Deferral, None] = {}
+        self._unwritten_notes: dict[tuple[type, ClientId], StaleRejection | Deferral] = {}
         self._write_notes = CoalescedCall(self._append_notes)
         self._next_notes_at = 0.0
         self._held_updates: dict[asyncio.Future[None], _HeldUpdate] = {}
@@ -182,16 +182,16 @@ class Acceptor:
 
     async def _record_note(self, note: StaleRejection | Deferral) -> None:
         """Try to add `note` to the open round, in one transaction with all concurrent ones."""
-        self._unwritten_notes[note] = None
+        self._unwritten_notes[key := (type(note), note.client_id)] = note
         try:
             await self._write_notes()
         finally:
-            self._unwritten_notes.pop(note, None)
+            self._unwritten_notes.pop(key, None)
 
     async def _append_notes(self) -> None:
         await asyncio.sleep(self._next_notes_at - time.monotonic())
         basis = await self._get_open_view()
-        notes, self._unwritten_notes = tuple(self._unwritten_notes), {}
+        notes, self._unwritten_notes = tuple(self._unwritten_notes.values()), {}
         self._next_notes_at = time.monotonic() + _INTERVAL_PER_RECORD * self._metadata.record_count
         try:
             if notes:
