@@ -103,10 +103,35 @@ async def test_replicas_share_one_mailbox_and_replace_it_after_a_failure(tmp_pat
         await deliver_item(b"first")
         assert await post_items(2, "c") == []
         assert await post_items(0, "operator") == 403
-        for path, body, status in ((MAILBOX_PATH, b"\xc1", 400), ("/peer/mailbox/b", b"\x80", 403)):
+        for path, body, status in ((MAILBOX_PATH, b"\xc1", 400), ("/peer/mailbox", b"\x80", 403)):
             assert (await cluster.request_replica(2, "c", "POST", path, body)).status == status
         await cluster.stop_replicas(2)
         await deliver_item(b"second")
         await cluster.revoke("b")
         await cluster.replicas[1].synchronize()
         assert await post_items(1, "b") == 403
+
+
+async def test_concurrent_requests_are_forwarded_in_batches_and_get_their_own_replies(
+    tmp_path, monkeypatch
+):
+    names = [f"bank-{index}" for index in range(12)]
+    # The replies of one batch exceed this limit, so the host answers only some of its requests.
+    monkeypatch.setattr("fedspectra.coordinator.api.mailbox.MAX_BATCH_BYTES", 1000)
+    async with run_cluster(tmp_path, dict.fromkeys(names, 100), replica_count=3) as cluster:
+        replica, host = cluster.replicas[0], cluster.addresses[2].name
+        send_batch, batch_lengths = replica.mailbox_forwarder._send_batch, []
+        replica.mailbox_forwarder._send_batch = lambda host, batch: (
+            batch_lengths.append(len(batch)) or send_batch(host, batch)
+        )
+
+        async def post_to_self(name):
+            body = msgspec.msgpack.encode(MailboxRequest(items=[Item(name, 40 * name.encode())]))
+            reply = await replica.mailbox_forwarder.forward_request(host, name, body)
+            return reply and msgspec.msgpack.decode(reply, type=MailboxReply).items
+
+        replies = await asyncio.gather(*map(post_to_self, names))
+        assert replies == [[Item(name, 40 * name.encode())] for name in names]
+        assert batch_lengths[0] == len(names) > len(batch_lengths) > 1
+        await cluster.stop_replicas(2)
+        assert await asyncio.gather(*map(post_to_self, names)) == len(names) * [None]

@@ -23,6 +23,7 @@ from fedspectra.coordinator.load.leadership import transfer_leadership_while_slo
 from fedspectra.coordinator.load.links import LoadReport
 from fedspectra.coordinator.load.monitor import LoadMonitor
 from fedspectra.coordinator.lost_versions import LossHandler
+from fedspectra.coordinator.mailbox_forwarding import MailboxForwarder
 from fedspectra.coordinator.pipeline.acceptor import Acceptor
 from fedspectra.coordinator.pipeline.driver import RoundDriver
 from fedspectra.coordinator.restore.floor import find_unrecorded_floor, record_version_floor
@@ -83,7 +84,9 @@ class Replica:
         )
         self.certificates = CertificateRegistry(self.member.gateway, config.kit_directory)
         self.audit_log = audit.AuditLog(self.member.gateway)
-        self.mailbox_pools = config.create_peer_pools()
+        self.mailbox_forwarder = MailboxForwarder(
+            config.create_peer_pools(), self.load.get_inactivity_timeout
+        )
         self.duplicates = DuplicateDetector()
         self.store = ReplicatedStore(disk, PeerFiles(config.create_peer_pools(), self.health))
         self.chain = VersionChain(self.store)
@@ -187,7 +190,7 @@ class Replica:
                 while True:
                     await _retry_until_done("skipping to the floor", self.losses.handle_next_record)
         finally:
-            await asyncio.gather(self.store.peers.close(), self.mailbox_pools.aclose())
+            await asyncio.gather(self.store.peers.close(), self.mailbox_forwarder.close())
 
     async def synchronize(self) -> None:
         """Return once the chain has every version that was committed before the call."""
