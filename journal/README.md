@@ -67,6 +67,9 @@ later one replaced. [Targets](targets.md) has each target beside its measurement
 ## Replicas, rounds and recovery
 
 - [Suspending a bank](bank-suspension.md)
+- [A standby client, and a bank's backup](standby.md)
+- [Administering 10,000 banks](administration.md)
+- [Kubernetes](kubernetes.md)
 - [Starting a replica with a long history](catch-up.md)
 - [Overload must only queue](congestion.md)
 - [Dashboard: history without an index](dashboard.md)

@@ -14,6 +14,7 @@ from fedspectra.client.scoring.epochs import EpochStore
 from fedspectra.graph.version import Graph
 from fedspectra.learning.epoch import Epoch, fit_epoch
 from fedspectra.learning.examples import Examples
+from fedspectra.learning.inference import Predictor
 from fedspectra.learning.labels import AccountRows
 from fedspectra.protocol.errors import InputError
 from fedspectra.protocol.update import ModelVersion
@@ -31,7 +32,8 @@ class AccountScorer:
     """Scores `graph`, which has `examples`, under an epoch of `model_version`.
 
     By default `epoch` is the one stored in the bank's `state_directory`, which also takes the
-    temporary files. Without either, it is fitted to `graph`.
+    temporary files. Without either, it is fitted to `graph`. An `earlier` scorer with the same epoch
+    saves a pass over the labels.
     """
 
     def __init__(
@@ -41,12 +43,17 @@ class AccountScorer:
         examples: Examples | None,
         state_directory: Path | None = None,
         epoch: Epoch | None = None,
+        earlier: "AccountScorer | None" = None,
     ) -> None:
         self.graph, self.model_version, self.examples = graph, model_version, examples
         if epoch is None and state_directory is not None:
             epoch = EpochStore(state_directory).get_epoch(graph, examples, model_version)
         self.epoch = epoch or fit_epoch(graph, examples, model_version)
-        self.predictor = self.epoch.create_predictor(graph, examples, state_directory)
+        self.predictor: Predictor = (
+            earlier.predictor.with_graph(graph, examples)
+            if earlier and earlier.epoch is self.epoch
+            else self.epoch.create_predictor(graph, examples, state_directory)
+        )
 
     def score_rows(self, rows: AccountRows | None = None) -> pl.DataFrame:
         """Return the `create_score_frame` of the account `rows`, by default of all."""

@@ -77,8 +77,8 @@ class StateFollower:
 
     def has_ingested(self, source: BankSource, state: ServingState) -> bool:
         """Return whether `state` has exactly the files that `source` has now."""
-        graphs, model = self._graphs, state.scorer.epoch.model
-        source = msgspec.structs.replace(source, features=model.feature_names)
+        graphs = self._graphs
+        source = msgspec.structs.replace(source, features=state.graph.feature_names)
         return graphs is not None and graphs.store.has_ingested(source, state.graph.snapshot)
 
     def _read_latest_state(self) -> ServingState:
@@ -107,7 +107,8 @@ class StateFollower:
             raise
         graph, examples = current.graph, current.derived.examples
         epoch = self._epochs.get_epoch(graph, examples, model_version)
-        scorer = AccountScorer(graph, model_version, examples, self._directory, epoch)
+        earlier = self.current.scorer if self.current else None
+        scorer = AccountScorer(graph, model_version, examples, self._directory, epoch, earlier)
         state = ServingState(
             graph, scorer, PaymentPredictor(scorer.predictor), estimate_window(graph)
         )
