@@ -32,7 +32,7 @@ class AccountScorer:
     """Scores `graph`, which has `examples`, under an epoch of `model_version`.
 
     By default `epoch` is the one stored in the bank's `state_directory`, which also takes the
-    temporary files. Without either, it is fitted to `graph`. An `earlier` scorer with the same epoch
+    temporary files. Without either, it is fitted to `graph`. An `earlier` scorer of that epoch
     saves a pass over the labels.
     """
 
