@@ -244,7 +244,9 @@ class MemberAdmission:
         configuration = self._config.configuration.current
         if self._config.address not in configuration.replicas:
             raise EtcdUnavailableError(self._config.describe_exclusion())
-        statuses = await self._peers.fetch_statuses(expected_names)
+        statuses = await self._peers.fetch_statuses(
+            expected_names, has_demotion=bool(data.state.demotion)
+        )
         if retired_names := self._peers.retired_names.intersection(configuration.names):
             raise EtcdUnavailableError(describe_retired_release(min(retired_names)))
         if configuration is not self._config.configuration.current:

@@ -177,16 +177,19 @@ class PeerClient:
         return dict(replies)
 
     async def fetch_statuses(
-        self, expected_names: Collection[str] | None = None
+        self, expected_names: Collection[str] | None = None, *, has_demotion: bool = False
     ) -> dict[str, MemberStatus]:
         """Return the status of each peer that answers, without waiting beyond `expected_names`.
 
-        If too few answer for a start without a leader, one of them asks the rest.
+        If too few answer for a start without a leader, one of them asks the rest. `has_demotion`
+        says that the caller has a `Demotion`, with which fewer answers may suffice.
         """
         names = set(expected_names or self._pools)
         statuses = await self.call_peers("status", MemberStatus, names.issubset)
         has_leader = any(status.has_leader for status in statuses.values())
         lacks_logs = sum(status.has_log for status in statuses.values()) < self._config.majority
+        record_count = sum(bool(s.has_log and s.demotion) for s in statuses.values())
+        lacks_logs &= not (has_demotion and 1 + record_count >= self._config.majority)
         if 0 < len(statuses) < len(self._pools) and lacks_logs and not has_leader:
             with contextlib.suppress(EtcdUnavailableError):
                 relayed = await self.call_peer(
