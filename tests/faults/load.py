@@ -45,6 +45,8 @@ class Workload(msgspec.Struct, frozen=True, kw_only=True):
     """Banks whose every training takes 10 times as long."""
     is_stream: bool = False
     """Whether updates are float16, have stream evidence, and reconcile through the mailbox."""
+    is_standby: bool = False
+    """Whether the process runs each bank's second client."""
 
 
 class LoadProcess(ControlledProcess):
@@ -53,7 +55,11 @@ class LoadProcess(ControlledProcess):
     def __init__(self, directory: Path, clients: list[str], workload: Workload) -> None:
         self.clients = clients
         arguments = [str(directory), msgspec.json.encode(workload).decode(), *clients]
-        super().__init__(__name__, arguments, directory / f"load-{clients[0]}.log")
+        super().__init__(
+            __name__,
+            arguments,
+            directory / f"{'standby' if workload.is_standby else 'load'}-{clients[0]}.log",
+        )
 
 
 def record_training(history: HistoryWriter, client: str, version: ModelVersion) -> None:
@@ -83,10 +89,11 @@ class Load:
 
     async def _run_client(self, client: str) -> None:
         CURRENT_CLIENT.set(client)
-        random = np.random.default_rng()
+        random, is_standby = np.random.default_rng(), self._workload.is_standby
 
         async def produce_update(version: ModelVersion) -> Update:
-            record_training(self._history, client, version)
+            # The two clients of a bank may train on versions in any order.
+            record_training(self._history, f"{client} (standby)" if is_standby else client, version)
             workload = self._workload
             duration = workload.training_time * (1 + workload.jitter * random.uniform(-1, 1))
             if client in workload.stragglers:
@@ -107,10 +114,10 @@ class Load:
             return await worker.add_evidence(update, EVIDENCE_TIMEOUT)
 
         kit_directory = self._directory / "kits" / "banks" / client
-        state_directory = self._directory / "state" / client
+        state_directory = self._directory / ("standby-state" if is_standby else "state") / client
         while True:
             try:
-                participant = Participant(kit_directory, state_directory)
+                participant = Participant(kit_directory, state_directory, is_standby=is_standby)
                 worker = SyntheticWorker(kit_directory, state_directory)
                 with unwrap_exception_group():
                     async with asyncio.TaskGroup() as tasks:

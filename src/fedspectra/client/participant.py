@@ -199,8 +199,10 @@ class Participant:
         base = download.model_version
         deadline = download.round_starts_at + base.policy.rounds.round_deadline + _POLL_GRACE_PERIOD
         later = await self._versions.download_before_deadline(base.version, deadline)
+        # A version has the bank's latest entry, also if that is of an earlier round.
         if later is None or (
-            later.known.header.origin == "training" and later.model_version.entry is None
+            later.known.header.origin == "training"
+            and later.model_version.entry in (None, base.entry)
         ):
             logger.warning("%s: a round lacks the bank's update; taking over", self.client_id)
             self._is_yielding = False
