@@ -9,8 +9,8 @@ from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 from cryptography.hazmat.primitives.hashes import SHA256
 
 from benchmarks.matching.network import create_bank_key
-from fedspectra.matching.envelopes import ACCOUNTS
 from fedspectra.matching.keys import _CONTEXT, PairKey
+from fedspectra.matching.ledger import ACCOUNTS
 from fedspectra.matching.sampling import Request, RowSampler
 from fedspectra.pki.authority import Authority
 from fedspectra.pki.keys import create_private_key

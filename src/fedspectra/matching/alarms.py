@@ -4,6 +4,8 @@ The cumulative sums (CUSUM) are computed again in each round, so a row that matc
 evidence back.
 """
 
+from typing import NamedTuple
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -14,31 +16,43 @@ from fedspectra.matching.parameters import Parameters
 NO_ALARM = -1
 
 
+class Alarm(NamedTuple):
+    """A fault in the rows of `direction` that began `age` slots ago."""
+
+    direction: int = NO_ALARM
+    rate_index: int = 0
+    age: int = 0
+
+
 @compile_kernel
 def find_alarm(
-    ratios: NDArray[np.float64],
+    ratios: NDArray[np.float32],
     slot_limits: NDArray[np.float64],
-    debit_limit: float,
     alarm_level: float,
+    known: Alarm,
     parameters: Parameters,
-) -> tuple[int, int, int]:
-    """Return the direction of the present alarm or `NO_ALARM`, its rate index and its onset age.
+) -> Alarm:
+    """Return the present alarm, whose direction is `NO_ALARM` if there is none.
 
-    The payer's bank books first, so credits are prompt evidence. Debits can double their sum.
+    The payer's bank books first, so credits are prompt evidence. Debits can add half as much.
 
     Args:
         ratios: Log likelihood ratios by [age, direction, rate].
         slot_limits: By age, the ratio above which a slot counts only logarithmically.
-        debit_limit: The most that a slot adds to an alarm that rests on debits alone.
         alarm_level: The sum that starts an alarm.
+        known: A fault that was open at its age, and lasts until there is evidence of its end.
     """
     rate_count = ratios.shape[2]
     sums, debit_sums = np.zeros((2, rate_count)), np.zeros(rate_count)
     # The sums without limits estimate the rate, the onset and the end.
     totals, peaks = np.zeros((2, rate_count)), np.zeros((2, rate_count))
     onsets, peak_ages = np.zeros((2, rate_count)), np.zeros((2, rate_count))
-    alarm, best = NO_ALARM, 0
+    alarm, best, debit_limit = NO_ALARM, 0, parameters.debit_slot_limit
     for age in range(len(ratios) - 1, -1, -1):
+        if age == known.age and known.direction != NO_ALARM:
+            alarm, index = known.direction, (known.direction, known.rate_index)
+            totals[index] = peaks[index] = 2 * alarm_level
+            onsets[index] = peak_ages[index] = age
         limit, was_alarmed = slot_limits[age], alarm != NO_ALARM
         for rate in range(rate_count):
             for direction in range(2):
@@ -52,7 +66,7 @@ def find_alarm(
                     ratio = limit * (1 + np.log(min(ratio / limit, 30)) / 5)
                 sums[index] = max(sums[index] + ratio, 0)
             debit_sums[rate] = max(debit_sums[rate] + min(ratios[age, DEBIT, rate], debit_limit), 0)
-            if sums[CREDIT, rate] + min(sums[DEBIT, rate], sums[CREDIT, rate]) >= alarm_level:
+            if sums[CREDIT, rate] + min(sums[DEBIT, rate], sums[CREDIT, rate] / 2) >= alarm_level:
                 alarm = CREDIT
             elif alarm == NO_ALARM and debit_sums[rate] >= alarm_level:
                 alarm = DEBIT
@@ -64,4 +78,4 @@ def find_alarm(
             ):
                 alarm = NO_ALARM
                 sums[:], debit_sums[:], totals[:] = 0, 0, 0
-    return alarm, best, int(onsets[alarm, best])
+    return Alarm(alarm, best, int(onsets[alarm, best]))

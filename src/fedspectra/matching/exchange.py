@@ -3,25 +3,20 @@
 from collections import defaultdict
 from collections.abc import Sequence
 
-import numpy as np
-from numpy.typing import NDArray
-
 from fedspectra.graph.version import Graph
-from fedspectra.matching.baseline import COUNTS_SHAPE, compute_matched_share, count_history
 from fedspectra.matching.channel import Channel
-from fedspectra.matching.envelopes import REFERENCE, Envelope, Group, build_rows
-from fedspectra.matching.ledger import OWN, PEER, UNMATCHED, Records, match_history
+from fedspectra.matching.envelopes import Envelope, Group, build_rows
+from fedspectra.matching.history import KnownFaults, PairHistory, learn_pair
+from fedspectra.matching.ledger import OWN, PEER
 from fedspectra.matching.matcher import Matcher
 from fedspectra.matching.parameters import Parameters
 from fedspectra.matching.peers import Peer, PeerDirectory
 from fedspectra.matching.sampling import HISTORY_SLOTS, Request, RowSampler, list_key_kinds
 from fedspectra.protocol.evidence import SLOTS_PER_DAY
 
-_MIN_MATCHED_SHARE = 0.5
-_REFERENCE_PENALTY = 0.03
-"""References must match by this much more than accounts, since they miss a wrong account."""
 _MIN_BASELINE_ROWS = 16
-_NO_HISTORY: tuple[NDArray[np.float64], Records] = np.zeros(COUNTS_SHAPE), build_rows(())
+_RENEWAL_PERIOD_SLOTS = 36
+"""All banks renew pairs in the multiples of this, so that they share one scan of the history."""
 
 
 class Exchange:
@@ -53,14 +48,13 @@ class Exchange:
         start: int,
         slot: int,
         envelopes: Sequence[tuple[Peer, Envelope]],
-        excluded_slots: list[range],
+        known: KnownFaults,
     ) -> list[tuple[Peer, Envelope]]:
         """Pass the new rows of `slot` to `matcher`, and return the envelopes to send.
 
         Args:
             start: The first row of `graph` that the previous call lacked.
             envelopes: Those that have arrived since, with their senders.
-            excluded_slots: The periods from which no baseline may be learned.
         """
         directory, code_peers = self._directory, self._directory.map_codes(graph.bank_codes)
         counterparties = self._replace_channels(graph, slot)
@@ -84,14 +78,13 @@ class Exchange:
 
         # The rows of a stream that has ended would stay unmatched.
         streaming = {peer.index for peer, each in channels.items() if each.received_count}
-        learned = dict.fromkeys(self._streaming_peers - streaming, _NO_HISTORY)
+        learned = dict.fromkeys(self._streaming_peers - streaming, PairHistory())
         self._streaming_peers = streaming
         for peer in starting:
             own_groups, envelope = histories.get(peer.index, []), accepted[peer][0]
-            learned[peer.index] = _learn_pair(peer, slot, own_groups, envelope, excluded_slots)
+            learned[peer.index] = _start_pair(peer, slot, own_groups, envelope, known)
         if learned:
-            counts = {index: each for index, (each, _) in learned.items()}
-            self.matcher.replace_peers(counts, np.concatenate([r for _, r in learned.values()]))
+            self.matcher.replace_peers(learned, known)
         # The history of a starting peer has this round's rows already.
         skipped = {peer.index for peer in starting}
         self._add_rows(slot, {i: each for i, each in exports.items() if i not in skipped}, accepted)
@@ -160,28 +153,24 @@ def _accept_envelopes(envelopes: Sequence[tuple[Peer, Envelope]]) -> dict[Peer, 
     return accepted
 
 
-def _learn_pair(
-    peer: Peer, slot: int, own_groups: list[Group], envelope: Envelope, excluded_slots: list[range]
-) -> tuple[NDArray[np.float64], Records]:
-    """Select the kind of hash that matches best with `peer`, and schedule the pair's renewal.
+def _start_pair(
+    peer: Peer, slot: int, own_groups: list[Group], envelope: Envelope, known: KnownFaults
+) -> PairHistory:
+    """Return `learn_pair` for `peer`, request its kind of hash, and schedule the pair's renewal.
 
-    `own_groups` is the bank's history in `slot`, and `envelope` has the peer's. Returns
-    `count_history` and the unmatched rows of that kind, or zeros and no rows if none matches.
+    `own_groups` is the bank's history in `slot`, and `envelope` has the peer's.
     """
     assert peer.channel is not None and envelope.status is not None
     groups = [(peer.index, OWN, slot, each) for each in own_groups]
     groups += [(peer.index, PEER, envelope.status.slot, each) for each in envelope.groups]
-    kinds, peer.channel.key_kinds = peer.channel.key_kinds, ()
-    best_share, result, row_count = _MIN_MATCHED_SHARE, _NO_HISTORY, 0
-    for kind in kinds:
-        history = match_history(build_rows(each for each in groups if each[3].key_kind == kind))
-        counts = count_history(history, excluded_slots)
-        row_count = max(row_count, counts[0].sum())
-        share = compute_matched_share(counts) - _REFERENCE_PENALTY * (kind == REFERENCE)
-        if share > best_share:
-            best_share, peer.channel.key_kinds = share, (kind,)
-            result = counts, history[history["state"] == UNMATCHED]
-    period = HISTORY_SLOTS if row_count >= _MIN_BASELINE_ROWS else SLOTS_PER_DAY
+    rows_by_kind = {
+        kind: build_rows(each for each in groups if each[3].key_kind == kind)
+        for kind in peer.channel.key_kinds
+    }
+    pair = learn_pair(rows_by_kind, slot, known.excluded_slots)
+    peer.channel.key_kinds = () if pair.key_kind is None else (pair.key_kind,)
+    period = HISTORY_SLOTS if pair.row_count >= _MIN_BASELINE_ROWS else SLOTS_PER_DAY
     # The offset spreads the renewals, each of which discards one pair's evidence.
-    peer.renewal_slot = slot + period + peer.index * 101 % period
-    return result
+    renewal_slot = slot + period + peer.index * 101 % period
+    peer.renewal_slot = renewal_slot - renewal_slot % _RENEWAL_PERIOD_SLOTS
+    return pair

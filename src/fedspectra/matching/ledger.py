@@ -1,13 +1,17 @@
 """The recent sampled rows of a bank and its peers, and which of them have matched."""
 
+from typing import NamedTuple
+
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.kernels.compilation import compile_kernel
+from fedspectra.kernels.compilation import compile_inline_kernel, compile_kernel
 from fedspectra.protocol.evidence import SLOTS_PER_DAY
 
-OWN, PEER = 0, 1
+OWN, PEER = HOLDERS = 0, 1
 DEBIT, CREDIT = 0, 1
+ACCOUNTS, REFERENCE = KEY_KINDS = 0, 1
+"""What a hash covers: both accounts and the amount, or `end_to_end_id`."""
 WINDOW_SLOTS = 3 * SLOTS_PER_DAY // 2
 """The age up to which a row is evidence."""
 PENDING_SLOTS = 5 * SLOTS_PER_DAY
@@ -17,23 +21,33 @@ PROMPT_SLOTS = 6
 ROW = np.dtype(
     [
         ("slot", "i4"),
-        ("peer_excess", "f4"),  # See `Parameters.lasting_excess`.
         ("peer", "u2"),
         ("hash", "u2"),
         ("holder", "u1"),
         ("direction", "u1"),
         ("is_bulk", "u1"),
         ("state", "u1"),
+        ("peer_excess", "u1"),  # A share code. See `Parameters.lasting_excess`.
     ],
     align=True,
 )
 UNMATCHED, PROMPT, DELAYED, DISCARDED = range(4)
 """The states of a row. It is `PROMPT` if its counterpart arrived within `PROMPT_SLOTS` of it."""
-MATCH = np.dtype([("own_slot", "i4"), ("peer_slot", "i4"), ("peer_row", "i4")])
-"""Two matching rows. `peer_row` indexes `Ledger.rows`, or is -1 if that row is not among them."""
-_PENDING = np.dtype([("cell", "i8"), ("serial", "i8"), ("slot", "i4"), ("holder", "i4")])
+MATCH = np.dtype([("own_slot", "i4"), ("peer_slot", "i4"), ("earlier_row", "i4")])
+"""Two matching rows. `earlier_row` is the index in `Ledger.rows` of the first to arrive, or -1."""
+_UNMATCHED_ROW = np.dtype([("cell", "i8"), ("serial", "i8"), ("slot", "i4"), ("holder", "i4")])
+_DELAYED_MATCH = np.dtype([*_UNMATCHED_ROW.descr, ("later_serial", "i8"), ("later_slot", "i8")])
+_REVISION_SLOTS = 36
 
 Records = NDArray[np.void]
+
+
+class _Pending(NamedTuple):
+    """What a later row can change, sorted by cell."""
+
+    unmatched: Records = np.zeros(0, _UNMATCHED_ROW)
+    delayed: Records = np.zeros(0, _DELAYED_MATCH)
+    """The `DELAYED` matches of the last `_REVISION_SLOTS`."""
 
 
 class Ledger:
@@ -44,7 +58,7 @@ class Ledger:
         self._start = self._stop = 0
         self._first_serial = 0
         """The number of rows that were added before `rows[0]`."""
-        self._pending = np.zeros(0, _PENDING)
+        self._pending = _Pending()
 
     @property
     def rows(self) -> Records:
@@ -63,23 +77,23 @@ class Ledger:
         self._buffer[self._stop : self._stop + len(added)] = added
         self._stop += len(added)
         self._pending, matches = _match_rows(
-            self._pending, self.rows, start, self._first_serial, slot - PENDING_SLOTS
+            self._pending, self.rows, start, self._first_serial, slot
         )
         return matches
 
     def replace_peers(self, peers: list[int], history: Records, slot: int) -> None:
         """Discard the rows of `peers`, and let later rows match the unmatched ones of `history`."""
         self.rows["state"][np.isin(self.rows["peer"], peers)] = DISCARDED
-        kept = self._pending[~np.isin(self._pending["cell"] >> 17, peers)]
+        kept = _Pending(*(each[~np.isin(each["cell"] >> 17, peers)] for each in self._pending))
         unmatched = history[history["state"] == UNMATCHED]
         # Negative serial numbers keep these rows out of the window.
-        self._pending, _ = _match_rows(kept, unmatched, 0, -len(unmatched), slot - PENDING_SLOTS)
+        self._pending, _ = _match_rows(kept, unmatched, 0, -len(unmatched), slot)
 
 
 def match_history(rows: Records) -> Records:
     """Return the ROW records `rows` in the order of their slots, with the `state` of each."""
     rows = rows.take(np.argsort(rows["slot"], kind="stable"))
-    _match_rows(np.zeros(0, _PENDING), rows, 0, 0, 0)
+    _match_rows(_Pending(), rows, 0, 0, 0)
     return rows
 
 
@@ -92,57 +106,119 @@ def _count_expired_rows(rows: Records, expired_slot: int) -> int:
 
 
 def _match_rows(
-    pending: Records, rows: Records, start: int, first_serial: int, expired_slot: int
-) -> tuple[Records, Records]:
+    pending: _Pending, rows: Records, start: int, first_serial: int, slot: int
+) -> tuple[_Pending, Records]:
     """Match each of `rows[start:]` with the latest unmatched row of the other holder in its cell.
 
-    A cell is a peer, a paying bank and a hash. `pending` has the unmatched rows, sorted by cell.
-    Returns its replacement, without the rows up to `expired_slot`, and the MATCH records.
+    A cell is a peer, a hash and a paying bank. Returns `pending` as of `slot`, and MATCH records.
     """
     added = rows[start:]
-    payers = (added["holder"] ^ added["direction"]).astype(np.int64)
-    cells = added["peer"].astype(np.int64) << 17 | payers << 16 | added["hash"]
+    payers = added["holder"] ^ added["direction"]
+    cells = added["peer"].astype(np.int64) << 17 | added["hash"].astype(np.int64) << 1 | payers
     order = np.argsort(cells, kind="stable")
-    return _merge_rows(pending, rows, cells[order], start + order, first_serial, expired_slot)
+    unmatched, delayed, matches = _merge_rows(
+        pending, rows, cells[order], start + order, first_serial, slot
+    )
+    return _Pending(_cancel_reversals(unmatched, rows, first_serial), delayed), matches
 
 
 @compile_kernel
 def _merge_rows(
-    pending: Records,
+    pending: _Pending,
     rows: Records,
     cells: NDArray[np.int64],
     indices: NDArray[np.int64],
     first_serial: int,
-    expired_slot: int,
-) -> tuple[Records, Records]:
-    """The loop of `_match_rows`. The new rows are at `indices`, and have the sorted `cells`."""
-    merged = np.empty(len(pending) + len(cells), _PENDING)
+    present_slot: int,
+) -> tuple[Records, Records, Records]:
+    """The loop of `_match_rows`. The new rows are at `indices`, and have the sorted `cells`.
+
+    A new row can collide with an old unmatched one just before its own counterpart arrives. That
+    counterpart then revises the match, or else every lost row would move forward in time.
+    """
+    old_unmatched, old_delayed = pending
+    unmatched = np.empty(len(old_unmatched) + len(cells), _UNMATCHED_ROW)
+    delayed = np.empty(len(old_delayed) + len(cells), _DELAYED_MATCH)
     matches = np.empty(len(cells), MATCH)
-    size = match_count = cursor = 0
-    for position, cell in enumerate(cells):
-        while cursor < len(pending) and pending[cursor]["cell"] <= cell:
-            merged[size] = pending[cursor]
-            size += pending[cursor]["slot"] > expired_slot
+    size = cursor = delayed_size = delayed_cursor = match_count = 0
+    for position in range(len(cells) + 1):
+        cell = cells[position] if position < len(cells) else 1 << 62
+        while cursor < len(old_unmatched) and old_unmatched[cursor]["cell"] <= cell:
+            unmatched[size] = old_unmatched[cursor]
+            size += unmatched[size]["slot"] > present_slot - PENDING_SLOTS
             cursor += 1
-        index = indices[position]
-        row, other = rows[index], merged[max(size - 1, 0)]
-        if size and other["cell"] == cell and other["holder"] != row["holder"]:
-            row["state"] = PROMPT if abs(row["slot"] - other["slot"]) <= PROMPT_SLOTS else DELAYED
-            other_index = max(other["serial"] - first_serial, -1)
-            if other_index >= 0:
-                rows[other_index]["state"] = row["state"]
-            match, is_own = matches[match_count], row["holder"] == OWN
-            match["own_slot"] = row["slot"] if is_own else other["slot"]
-            match["peer_slot"] = other["slot"] if is_own else row["slot"]
-            match["peer_row"] = other_index if is_own else index
-            match_count += 1
+        while delayed_cursor < len(old_delayed) and old_delayed[delayed_cursor]["cell"] <= cell:
+            delayed[delayed_size] = old_delayed[delayed_cursor]
+            delayed_size += delayed[delayed_size]["later_slot"] > present_slot - _REVISION_SLOTS
+            delayed_cursor += 1
+        if position == len(cells):
+            break
+        row, serial = rows[indices[position]], first_serial + indices[position]
+        slot, holder = row["slot"], row["holder"]
+        other, revised = unmatched[max(size - 1, 0)], delayed[max(delayed_size - 1, 0)]
+        if size and other["cell"] == cell and other["holder"] != holder:
+            other_slot, other_serial = other["slot"], other["serial"]
             size -= 1
+            if slot - other_slot > PROMPT_SLOTS:
+                added = delayed[delayed_size]
+                added["cell"], added["serial"] = cell, other_serial
+                added["slot"], added["holder"] = other_slot, other["holder"]
+                added["later_slot"], added["later_serial"] = slot, serial
+                delayed_size += 1
+        elif (
+            delayed_size
+            and (revised["cell"], revised["holder"]) == (cell, holder)
+            and slot - revised["later_slot"]
+            < min(revised["later_slot"] - revised["slot"], _REVISION_SLOTS)
+        ):
+            other_slot, other_serial = revised["later_slot"], revised["later_serial"]
+            _set_fields(unmatched[size], cell, revised["serial"], revised["slot"], holder)
+            _set_state(rows, revised["serial"] - first_serial, UNMATCHED)
+            size, delayed_size = size + 1, delayed_size - 1
         else:
-            row["state"], added = UNMATCHED, merged[size]
-            added["cell"], added["serial"] = cell, first_serial + index
-            added["slot"], added["holder"] = row["slot"], row["holder"]
+            row["state"] = UNMATCHED
+            _set_fields(unmatched[size], cell, serial, slot, holder)
             size += 1
-    for remaining in pending[cursor:]:
-        merged[size] = remaining
-        size += remaining["slot"] > expired_slot
-    return merged[:size], matches[:match_count]
+            continue
+        row["state"] = PROMPT if abs(slot - other_slot) <= PROMPT_SLOTS else DELAYED
+        _set_state(rows, other_serial - first_serial, row["state"])
+        match = matches[match_count]
+        match["own_slot"] = slot if holder == OWN else other_slot
+        match["peer_slot"] = other_slot if holder == OWN else slot
+        match["earlier_row"] = max(other_serial - first_serial, -1)
+        match_count += 1
+    return unmatched[:size], delayed[:delayed_size], matches[:match_count]
+
+
+@compile_kernel
+def _cancel_reversals(unmatched: Records, rows: Records, first_serial: int) -> Records:
+    """Return `unmatched` without each bank's debits that it has reversed, and their reversals.
+
+    The other bank never sees a rejected payment. A hash does not depend on the direction.
+    """
+    size = 0
+    for index in range(len(unmatched)):
+        row, other = unmatched[index], unmatched[max(size - 1, 0)]
+        if size and row["cell"] ^ other["cell"] == 1 and row["holder"] == other["holder"]:
+            is_debit = row["cell"] & 1 == row["holder"]
+            if (other["slot"] - row["slot"]) * (1 if is_debit else -1) >= 0:
+                _set_state(rows, row["serial"] - first_serial, DISCARDED)
+                _set_state(rows, other["serial"] - first_serial, DISCARDED)
+                size -= 1
+                continue
+        if size != index:
+            unmatched[size] = row
+        size += 1
+    return unmatched[:size]
+
+
+@compile_inline_kernel
+def _set_fields(entry: np.void, cell: int, serial: int, slot: int, holder: int) -> None:
+    entry["cell"], entry["serial"], entry["slot"], entry["holder"] = cell, serial, slot, holder
+
+
+@compile_inline_kernel
+def _set_state(rows: Records, index: int, state: int) -> None:
+    """Set the state of `rows[index]`. A negative `index` is of a row before the window."""
+    if index >= 0:
+        rows[index]["state"] = state

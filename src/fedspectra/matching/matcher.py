@@ -1,12 +1,13 @@
 """Decides from sampled hashes whether this bank has extra rows, or lacks rows."""
 
+from collections.abc import Mapping
 from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.matching.alarms import NO_ALARM, find_alarm
-from fedspectra.matching.baseline import COUNTS_SHAPE, compute_baseline
+from fedspectra.matching.alarms import NO_ALARM, Alarm, find_alarm
+from fedspectra.matching.baseline import compute_baseline, sum_healthy_counts
 from fedspectra.matching.envelopes import Status
 from fedspectra.matching.evidence import (
     AGE_EDGES,
@@ -17,13 +18,25 @@ from fedspectra.matching.evidence import (
     encode_shares,
     sum_evidence,
 )
-from fedspectra.matching.ledger import CREDIT, OWN, PEER, WINDOW_SLOTS, Ledger, Records
+from fedspectra.matching.history import NO_ROWS, ROWS_PER_SLOT, KnownFaults, PairHistory
+from fedspectra.matching.history_faults import find_history_fault
+from fedspectra.matching.ledger import (
+    CREDIT,
+    DEBIT,
+    HOLDERS,
+    OWN,
+    PEER,
+    WINDOW_SLOTS,
+    Ledger,
+    Records,
+)
 from fedspectra.matching.parameters import Parameters
-from fedspectra.matching.progress import ExportProgress
+from fedspectra.matching.progress import ExportProgress, PeerLateness
+from fedspectra.protocol.evidence import SLOTS_PER_DAY
 
 _NO_PEER = -1
-_ASSUMED_SLOT_COUNT = 4
-"""The number of slots whose evidence stands for a fault from before the matcher's start."""
+_BATCH_SLOT_COUNT = 12
+"""The histories that arrive within so many slots are searched for a fault together."""
 
 
 class Fault(NamedTuple):
@@ -31,6 +44,15 @@ class Fault(NamedTuple):
 
     rate: float
     age: int
+
+
+class _KnownFault(NamedTuple):
+    """A fault that began in the slot `onset`, and was still open in `slot`."""
+
+    direction: int
+    rate: float
+    slot: int
+    onset: int
 
 
 class Matcher:
@@ -44,32 +66,64 @@ class Matcher:
 
     def __init__(self, slot: int, open_rates: dict[int, float], parameters: Parameters) -> None:
         self._parameters, self._ratio_table = parameters, build_ratio_table(parameters)
-        self._first_slot, self._slot, self._open_rates = slot, slot, open_rates
+        self._slot = self._batch_slot = slot
+        self._batch: dict[int, PairHistory] = {}
+        self._alarmed_holders: set[int] = set()
+        self._known_faults = {
+            holder: _KnownFault(CREDIT, rate, slot, slot) for holder, rate in open_rates.items()
+        }
         self._ledger, self._progress = Ledger(), ExportProgress(parameters, slot)
-        self._counts = np.zeros((1, *COUNTS_SHAPE))
+        self._lateness = PeerLateness()
+        self._counts = np.zeros((1, 2, 2, 2, 2))
+        self._usual_credits = np.zeros(1)
         self._baseline = compute_baseline(self._counts, parameters)
         self._peer_slots, self._peer_watermarks = np.zeros(1, np.int64), np.zeros(1, np.int64)
         self._peer_shares = np.zeros((1, *SHARES_SHAPE), np.uint8)
         self._shares = self._peer_shares[0].tobytes()
-        self._slot_limits = np.full((2, WINDOW_SLOTS), parameters.slot_limit)
+        self._slot_limits = np.ones((2, WINDOW_SLOTS))
         """By [holder, age]. An export after a long gap has a higher limit, as it has many jobs."""
 
-    def replace_peers(self, counts: dict[int, NDArray[np.float64]], history: Records) -> None:
-        """Start again with the peers in `counts`, whose matched `history` has those counts."""
-        peer_count = max(counts) + 1
+    def replace_peers(self, pairs: Mapping[int, PairHistory], known: KnownFaults) -> None:
+        """Start again with the peers of `pairs`, and search their histories for a fault."""
+        peer_count, slot = max(pairs) + 1, self._slot
+        self._lateness.add_peers(peer_count)
         self._counts = _extend_array(self._counts, peer_count)
+        self._usual_credits = _extend_array(self._usual_credits, peer_count)
         self._peer_slots = _extend_array(self._peer_slots, peer_count)
         self._peer_watermarks = _extend_array(self._peer_watermarks, peer_count)
         self._peer_shares = _extend_array(self._peer_shares, peer_count)
-        self._counts[list(counts)] = list(counts.values())
+        unmatched_rows = np.concatenate([each.unmatched_rows for each in pairs.values()])
+        self._ledger.replace_peers(list(pairs), unmatched_rows, slot)
+        if slot > self._batch_slot + _BATCH_SLOT_COUNT:
+            self._batch_slot, self._batch = slot, {}
+        self._batch |= {peer: each._replace(unmatched_rows=NO_ROWS) for peer, each in pairs.items()}
+        rates = np.array([self._search_batch(holder, known) for holder in HOLDERS])
+        for peer, pair in self._batch.items():
+            self._counts[peer] = sum_healthy_counts(pair.counts, rates)
+            self._usual_credits[peer] = pair.counts[:, ROWS_PER_SLOT, PEER, CREDIT, 0].sum()
         self._baseline = compute_baseline(self._counts, self._parameters)
-        self._ledger.replace_peers(list(counts), history, self._slot)
+
+    def _search_batch(self, holder: int, known: KnownFaults) -> NDArray[np.float64]:
+        """Return the rates of `find_history_fault` in the latest histories, and record a fault."""
+        pairs = [each for each in self._batch.values() if each.key_kind is not None]
+        if 2 * len(pairs) <= np.count_nonzero(self._counts.any(axis=(1, 2, 3, 4))):
+            pairs = []  # A few renewed pairs do not represent the counterparties.
+        rates = find_history_fault(pairs, holder, known.is_accepted, self._parameters)
+        if not rates.any():
+            return rates + known.lasting_rates.get(holder, 0.0)
+        day_count = int(np.flatnonzero(rates.any(axis=1))[-1]) + 1
+        direction = CREDIT if rates[:, CREDIT].any() else DEBIT
+        rate = float(np.median(rates[: max(day_count - 1, 1), direction]))
+        onset = self._batch_slot - SLOTS_PER_DAY * day_count
+        self._known_faults[holder] = _KnownFault(direction, rate, self._batch_slot, onset)
+        return rates
 
     def add_rows(self, slot: int, rows: Records, statuses: dict[int, Status]) -> None:
         """Advance to `slot`, with the ROW records and the peers' `statuses` that have arrived.
 
         All their peers must have been passed to `replace_peers`. Later slots count as `slot`.
         """
+        watermarks = self._peer_watermarks.copy()
         if statuses:
             peers, values = list(statuses), statuses.values()
             self._peer_slots[peers] = [min(each.slot, slot) for each in values]
@@ -77,18 +131,19 @@ class Matcher:
             shares = np.frombuffer(b"".join(each.shares for each in values), np.uint8)
             self._peer_shares[peers] = shares.reshape(-1, *SHARES_SHAPE)
         rows["slot"] = np.minimum(rows["slot"], slot)
-        limits, limit = self._slot_limits[OWN], self._parameters.slot_limit
+        limits = self._slot_limits[OWN]
         if elapsed := min(slot - self._slot, WINDOW_SLOTS):
             limits[elapsed:] = limits[:-elapsed]
-            limits[:elapsed] = limit * (slot - self._progress.export_slot) ** (1 / 3)
+            limits[:elapsed] = (slot - self._progress.export_slot) ** (1 / 3)
         self._slot = slot
         matches = self._ledger.add_rows(rows, slot)
         own_count = int(np.count_nonzero(rows["holder"] == OWN))
         self._progress.record_rows(slot, self._ledger.rows, rows, matches, own_count)
+        self._lateness.record_rows(self._ledger.rows, rows, matches, watermarks)
 
     def get_status(self) -> Status:
         """Return the status for the peers, with the shares of the latest `assess_rows`."""
-        return Status(self._slot, self._progress.get_watermark(), self._shares)
+        return Status(self._slot, self._progress.predict_watermark(self._slot), self._shares)
 
     def assess_rows(self) -> dict[int, Fault | None]:
         """Return the fault that each holder's rows show.
@@ -100,46 +155,60 @@ class Matcher:
         expectations = Expectations(
             self._slot,
             self._baseline,
-            self._counts[:, -1, :, :, 0].sum(axis=0),
+            self._usual_credits.sum(),
             progress.get_watermark(),
             progress.latest_slot,
             progress.compute_late_shares(),
+            self._lateness.compute_shares(),
             self._peer_slots,
             self._peer_watermarks,
             self._peer_shares,
         )
         table, parameters = self._ratio_table, self._parameters
         ratios, sums = sum_evidence(rows, expectations, table, _NO_PEER, parameters)
-        faults: dict[int, Fault | None] = {}
-        for holder in (OWN, PEER):
-            if not ratios[holder].any():
-                continue
-            direction, rate_index, age = self._find_alarm(ratios, holder, 1.0)
-            if direction != NO_ALARM:
-                bin_count = AGE_EDGES.searchsorted(age, "right")
-                worst_peer = int(sums[holder, direction, :bin_count, 1].sum(axis=0).argmax())
-                others, _ = sum_evidence(rows, expectations, table, worst_peer, parameters)
-                direction, _, _ = self._find_alarm(others, holder, parameters.single_peer_factor)
-            fault = Fault(float(FAULT_RATES[rate_index]), age)
-            faults[holder] = None if direction == NO_ALARM else fault
         self._shares = encode_shares(sums, expectations).tobytes()
+        faults = {
+            holder: self._find_fault(holder, ratios, sums, expectations)
+            for holder in HOLDERS
+            if ratios[holder].any() or (holder in self._known_faults and self._counts.any())
+        }
+        self._alarmed_holders = {holder for holder, fault in faults.items() if fault}
         return faults
 
-    def _find_alarm(
-        self, ratios: NDArray[np.float64], holder: int, weight: float
-    ) -> tuple[int, int, int]:
+    def _find_fault(
+        self,
+        holder: int,
+        ratios: NDArray[np.float32],
+        sums: NDArray[np.float64],
+        expectations: Expectations,
+    ) -> Fault | None:
+        """Return the fault in the rows of `holder`, given the results of `sum_evidence`."""
+        alarm, parameters = self._find_alarm(ratios, holder, 1.0), self._parameters
+        if alarm.direction == NO_ALARM:
+            return None
+        rate, known = float(FAULT_RATES[alarm.rate_index]), self._known_faults.get(holder)
+        if known and alarm.age >= self._slot - known.slot:
+            return Fault(rate, self._slot - known.onset)
+        bin_count = AGE_EDGES.searchsorted(alarm.age, "right")
+        worst_peer = int(sums[holder, alarm.direction, :bin_count, 1].sum(axis=0).argmax())
+        rows, table = self._ledger.rows, self._ratio_table
+        others, _ = sum_evidence(rows, expectations, table, worst_peer, parameters)
+        confirmed = self._find_alarm(others, holder, parameters.single_peer_factor)
+        return None if confirmed.direction == NO_ALARM else Fault(rate, alarm.age)
+
+    def _find_alarm(self, ratios: NDArray[np.float32], holder: int, weight: float) -> Alarm:
         """Return `find_alarm` for the `ratios` of `holder`, if they count `weight` times."""
-        parameters, first_age = self._parameters, self._slot - self._first_slot
-        if rate := self._open_rates.get(holder):
-            rate_index = np.abs(np.log(FAULT_RATES / rate)).argmin()
-            ages = slice(first_age, first_age + _ASSUMED_SLOT_COUNT)
-            ratios[holder, ages, CREDIT, rate_index] = parameters.alarm_level
+        parameters, known = self._parameters, Alarm()
+        if fault := self._known_faults.get(holder):
+            rate_index = int(np.abs(np.log(FAULT_RATES / max(fault.rate, 1e-3))).argmin())
+            known = Alarm(fault.direction, rate_index, int(self._slot - fault.slot))
         level = parameters.alarm_level / weight
+        if holder in self._alarmed_holders:
+            level *= parameters.open_level_factor
         if holder == OWN:
             level /= parameters.own_row_weight
-        # The bank's own debits are in flight for as long as it chooses, so they prove nothing.
-        debit_limit = 0.0 if holder == OWN else parameters.slow_slot_limit
-        return find_alarm(ratios[holder], self._slot_limits[holder], debit_limit, level, parameters)
+        limits = self._slot_limits[holder] * parameters.slot_limit
+        return find_alarm(ratios[holder], limits, level, known, parameters)
 
 
 def _extend_array(array: NDArray[Any], length: int) -> NDArray[Any]:

@@ -10,8 +10,9 @@ from numpy.lib.stride_tricks import sliding_window_view
 from numpy.typing import NDArray
 
 from fedspectra.graph.version import Graph
-from fedspectra.matching.envelopes import ACCOUNTS, KEY_KINDS, REFERENCE, Group
+from fedspectra.matching.envelopes import Group
 from fedspectra.matching.keys import PairKey
+from fedspectra.matching.ledger import ACCOUNTS, KEY_KINDS, REFERENCE
 from fedspectra.protocol.evidence import SLOT_SECONDS, SLOTS_PER_DAY
 
 HISTORY_SLOTS = 7 * SLOTS_PER_DAY
@@ -131,10 +132,11 @@ class RowSampler:
 
         `gaps` has the slots before each export, and `earlier_rates` the rates before the first.
         """
-        rates = np.concatenate((earlier_rates, counts / gaps))
+        spans = np.minimum(gaps[:, 0], _COMPARED_EXPORT_COUNT // 2)
+        rates = np.concatenate((earlier_rates, (counts / gaps).repeat(spans, axis=0)))
         padding = rates[:1].repeat(_COMPARED_EXPORT_COUNT - len(earlier_rates), axis=0)
         windows = sliding_window_view(np.concatenate((padding, rates)), _COMPARED_EXPORT_COUNT, 0)
-        usual = np.sort(windows[:-1])[:, :, _COMPARED_EXPORT_COUNT // 3] * gaps
+        usual = np.sort(windows[spans.cumsum() - spans])[:, :, _COMPARED_EXPORT_COUNT // 3] * gaps
         is_bulk = counts > self._bulk_factor * usual + 3 * np.sqrt(usual + 1)
         return is_bulk, rates[-_COMPARED_EXPORT_COUNT:]
 
@@ -169,7 +171,8 @@ def _sample_rows(graph: Graph, rows: _Rows, requests: Mapping[int, Request]) -> 
     """Return peer << 34 | age << 18 | key kind << 17 | direction << 16 | hash of sampled `rows`.
 
     The hash and the sample are separate bits of a CBC-MAC of two blocks, which is a pseudorandom
-    function: the two accounts or the reference, and then the amount and the key kind.
+    function: the two accounts or the reference, and then the amount and the key kind. The accounts
+    are sorted, so that a reversal has the hash of its payment.
     """
     samples = [np.zeros(0, np.int64)]
     if not len(rows.peers) or not requests:
@@ -193,8 +196,8 @@ def _sample_rows(graph: Graph, rows: _Rows, requests: Mapping[int, Request]) -> 
             blocks[0, :, 0] = graph.get_column("end_to_end_key")[indices]
         else:
             transfers = graph.read_transfers(indices, ())
-            blocks[0, :, 0] = graph.node_keys[transfers.src]
-            blocks[0, :, 1] = graph.node_keys[transfers.dst]
+            accounts = graph.node_keys[transfers.src], graph.node_keys[transfers.dst]
+            blocks[0, :, 0], blocks[0, :, 1] = np.minimum(*accounts), np.maximum(*accounts)
             blocks[1, :, 0] = np.abs(graph.get_column("amount")[indices]).view(np.uint32)
         bounds = [0, *(np.flatnonzero(peers[1:] != peers[:-1]) + 1).tolist(), len(peers)]
         keys = [requests[peer].key for peer in peers[bounds[:-1]].tolist()]

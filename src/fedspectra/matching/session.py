@@ -12,17 +12,26 @@ from fedspectra.graph.transfers import TransferPart
 from fedspectra.graph.version import Graph
 from fedspectra.matching.envelopes import Envelope
 from fedspectra.matching.exchange import Exchange
+from fedspectra.matching.history import KnownFaults
 from fedspectra.matching.ledger import OWN, PEER
 from fedspectra.matching.matcher import Fault
 from fedspectra.matching.parameters import PARAMETERS, Parameters
 from fedspectra.matching.peers import Peer, PeerDirectory
 from fedspectra.matching.sampling import find_latest_time, list_key_kinds
-from fedspectra.protocol.evidence import SLOT_SECONDS, Cursor, Evidence, Interval, Score
+from fedspectra.protocol.evidence import (
+    SLOT_SECONDS,
+    SLOTS_PER_DAY,
+    Cursor,
+    Evidence,
+    Interval,
+    Score,
+)
 from fedspectra.protocol.incident import Incident
 from fedspectra.protocol.manifest import Contributor
 
 _STATISTIC_NAMES = {OWN: UNMATCHED_ROWS, PEER: UNRECORDED_ROWS}
 _MAX_CLOCK_REGRESSION_SLOTS = 2
+_MAX_EXCLUDED_SLOTS = 4 * SLOTS_PER_DAY
 
 
 class MatchingSession:
@@ -78,8 +87,8 @@ class MatchingSession:
             rates = _get_open_rates(incidents)
             exchange = Exchange(self._directory, slot, rates, self._parameters)
         self._slot = max(self._slot, slot)
-        excluded_slots = [self._get_excluded_slots(each) for each in incidents]
-        results = exchange.exchange_rows(graph, start, self._slot, envelopes, excluded_slots)
+        known = self._describe_incidents(incidents)
+        results = exchange.exchange_rows(graph, start, self._slot, envelopes, known)
         self._exchange = exchange
         return results
 
@@ -89,6 +98,16 @@ class MatchingSession:
             return {}
         cursor = entry.cursors.get(MATCHING_SOURCE) if entry else None
         return {MATCHING_SOURCE: self._create_evidence(graph, faults, cursor)}
+
+    def _describe_incidents(self, incidents: Sequence[Incident]) -> KnownFaults:
+        periods, rates = [], {}
+        for incident in incidents:
+            period = self._get_excluded_slots(incident)
+            if incident.is_open and len(period) > _MAX_EXCLUDED_SLOTS:
+                rates = _get_open_rates([incident])
+            else:
+                periods.append(period)
+        return KnownFaults(periods, rates, any(each.is_accepted for each in incidents))
 
     def _get_excluded_slots(self, incident: Incident) -> range:
         """Return the slots of `incident`, or those before it if it is the accepted new baseline."""

@@ -1,0 +1,140 @@
+"""Matches the history of one pair, and selects its kind of hash."""
+
+from collections.abc import Mapping, Sequence
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedspectra.matching.ledger import (
+    ACCOUNTS,
+    DEBIT,
+    DELAYED,
+    DISCARDED,
+    OWN,
+    PEER,
+    REFERENCE,
+    ROW,
+    UNMATCHED,
+    Records,
+    match_history,
+)
+from fedspectra.protocol.evidence import SLOTS_PER_DAY
+
+DAY_COUNT = 7
+ALL_ROWS, FAILED_ROWS, UNMATCHED_ROWS, ROWS_PER_SLOT = range(4)
+COUNTS_SHAPE = (DAY_COUNT, 4, 2, 2, 2)
+"""[age in days, one of the four measures above, holder, direction, is bulk]. A debit also fails if
+it is `DELAYED`, since batch clearing can keep it in flight beyond the window."""
+END_MARGIN_SLOTS = SLOTS_PER_DAY // 8
+"""The latest rows of a history are not counted, because their counterparts may be merely late."""
+
+NO_ROWS = np.zeros(0, ROW)
+
+_START_MARGIN_SLOTS = _MIN_COUNTED_SLOTS = SLOTS_PER_DAY // 2
+_MIN_MATCHED_ROWS = 4
+_MIN_MATCHED_SHARE = 0.35
+_REFERENCE_PENALTY = 0.03
+"""References must match by this much more than accounts, since they miss a wrong account."""
+
+
+class KnownFaults(NamedTuple):
+    """What the bank's incidents say about its history."""
+
+    excluded_slots: Sequence[range] = ()
+    """The periods from which no baseline may be learned."""
+    lasting_rates: Mapping[int, float] = {}
+    """By holder: the rate of an open fault that is not excluded, as too little would remain."""
+    is_accepted: bool = False
+    """Whether an operator has accepted a difference, so that only a rise is a fault."""
+
+
+class PairHistory(NamedTuple):
+    """The result of `learn_pair`. The defaults stand for a pair that does not match."""
+
+    key_kind: int | None = None
+    counts: NDArray[np.float32] = np.zeros(COUNTS_SHAPE, np.float32)
+    keyless_shares: tuple[float, float] = (0.0, 0.0)
+    """By holder: the share of its rows whose counterpart lacks a reference."""
+    unmatched_rows: Records = NO_ROWS
+    row_count: int = 0
+    """The most counted rows of any kind of hash."""
+
+
+def learn_pair(
+    rows_by_kind: Mapping[int, Records], slot: int, excluded_slots: Sequence[range]
+) -> PairHistory:
+    """Match both banks' sampled history as of `slot`. Rows in `excluded_slots` are not counted."""
+    histories = {kind: match_history(rows) for kind, rows in rows_by_kind.items()}
+    counts = {kind: _count_rows(each, slot, excluded_slots) for kind, each in histories.items()}
+    row_count = int(max((each[:, ALL_ROWS].sum() for each in counts.values()), default=0))
+    shares = np.zeros((2, 2))
+    for kind, each in counts.items():
+        # The second term bounds the share that matches by chance.
+        shares[kind] = _compute_matched_shares(each) - min(len(histories[kind]) / (4 << 16), 0.3)
+    is_usable = shares.max(axis=1) > _MIN_MATCHED_SHARE
+    if not is_usable.any():
+        return PairHistory(row_count=row_count)
+    # Fees change the amounts of one direction. A loss in both may be a wrong join.
+    is_better = shares[REFERENCE] > shares[ACCOUNTS] + _REFERENCE_PENALTY
+    kind, keyless_shares = ACCOUNTS, (0.0, 0.0)
+    if is_usable[REFERENCE] and (not is_usable[ACCOUNTS] or is_better.sum() == 1):
+        kind = REFERENCE
+        keyless_shares = _compute_keyless_shares(rows_by_kind, counts[kind])
+    unmatched_rows = histories[kind][histories[kind]["state"] == UNMATCHED]
+    return PairHistory(kind, counts[kind], keyless_shares, unmatched_rows, row_count)
+
+
+def _compute_matched_shares(counts: NDArray[np.float32]) -> NDArray[np.float64]:
+    """Return the matched share of `counts` by the bank's direction, or 0 if too few rows match."""
+    by_holder = counts.sum(axis=(0, 4))
+    totals = by_holder[:, OWN] + by_holder[:, PEER, ::-1]
+    matched = totals[ALL_ROWS] - totals[UNMATCHED_ROWS]
+    return np.asarray(matched / (totals[ALL_ROWS] + 1) * (matched.sum() >= _MIN_MATCHED_ROWS))
+
+
+def _compute_keyless_shares(
+    rows_by_kind: Mapping[int, Records], counts: NDArray[np.float32]
+) -> tuple[float, float]:
+    """Return `PairHistory.keyless_shares`, given the `counts` of the hashes of references."""
+    sizes = [np.bincount(each["holder"], minlength=2) + 1 for each in rows_by_kind.values()]
+    coverage = (np.bincount(rows_by_kind[REFERENCE]["holder"], minlength=2) + 1) / np.max(sizes, 0)
+    totals = counts.sum(axis=(0, 4))
+    unmatched = coverage * (totals[UNMATCHED_ROWS] / (totals[ALL_ROWS] + 1)).min(axis=1)
+    # A bank's rows without a reference that leave no unmatched row at the other lack it there too.
+    shared = np.maximum(1 - coverage - unmatched[::-1], 0)
+    own, peer = np.maximum(1 - coverage[::-1] - shared, 0) / coverage
+    return float(own), float(peer)
+
+
+def _count_rows(
+    history: Records, slot: int, excluded_slots: Sequence[range]
+) -> NDArray[np.float32]:
+    """Return the counts of a matched `history` that ends at `slot`, in `COUNTS_SHAPE`.
+
+    Only the period that both banks cover counts, without `excluded_slots`. The matched rows show
+    that period, so the two banks' timestamps need not agree.
+    """
+    slots, states, is_counted = history["slot"], history["state"], np.zeros(len(history), np.bool_)
+    slot_counts = np.ones(2)
+    for holder in (OWN, PEER):
+        is_held = (history["holder"] == holder) & (states != DISCARDED)
+        if len(matched := slots[is_held & (states != UNMATCHED)]):
+            trimmed_count = len(matched) // 100
+            first = max(matched[trimmed_count], slots[history["holder"] != holder][0])
+            first, last = first + _START_MARGIN_SLOTS, matched[-1 - trimmed_count]
+            last = min(last, slot - END_MARGIN_SLOTS)
+            is_counted |= is_held & (slots >= first) & (slots <= last)
+            slot_counts[holder] = max(last - first, SLOTS_PER_DAY)
+    for excluded in excluded_slots:
+        is_counted &= (slots < excluded.start) | (slots >= excluded.stop)
+    if is_counted.any() and np.ptp(slots[is_counted]) < _MIN_COUNTED_SLOTS:
+        is_counted[:] = False
+    days = ((slot - END_MARGIN_SLOTS - slots) // SLOTS_PER_DAY).clip(0, DAY_COUNT - 1)
+    cells = days * 8 + history["holder"] * 4 + history["direction"] * 2 + history["is_bulk"]
+    is_unmatched = states == UNMATCHED
+    has_failed = is_unmatched | ((states == DELAYED) & (history["direction"] == DEBIT))
+    masks = (is_counted, is_counted & has_failed, is_counted & is_unmatched)
+    counts = [np.bincount(cells[mask], minlength=8 * DAY_COUNT).reshape(-1, 8) for mask in masks]
+    measures = np.stack([*counts, counts[0] / slot_counts.repeat(4)], axis=1, dtype=np.float32)
+    return measures.reshape(COUNTS_SHAPE)

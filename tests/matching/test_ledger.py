@@ -1,0 +1,52 @@
+"""Which rows of one pair match."""
+
+import numpy as np
+import pytest
+
+from fedspectra.matching.ledger import (
+    CREDIT,
+    DEBIT,
+    DELAYED,
+    DISCARDED,
+    OWN,
+    PEER,
+    PROMPT,
+    ROW,
+    UNMATCHED,
+    Ledger,
+    match_history,
+)
+
+
+@pytest.mark.parametrize(
+    ("arrivals", "expected"),
+    [
+        ([(10, OWN, DEBIT), (11, PEER, CREDIT)], [PROMPT, PROMPT]),
+        ([(10, OWN, DEBIT), (90, PEER, CREDIT)], [DELAYED, DELAYED]),
+        ([(10, OWN, DEBIT), (10, PEER, DEBIT)], [UNMATCHED, UNMATCHED]),
+        ([(10, PEER, DEBIT), (12, PEER, CREDIT)], [DISCARDED, DISCARDED]),
+        ([(10, OWN, CREDIT), (12, OWN, DEBIT)], [UNMATCHED, UNMATCHED]),
+        ([(10, OWN, DEBIT), (10, PEER, CREDIT), (11, OWN, CREDIT)], [PROMPT, PROMPT, UNMATCHED]),
+        ([(10, PEER, CREDIT), (90, OWN, DEBIT), (91, PEER, CREDIT)], [UNMATCHED, PROMPT, PROMPT]),
+        (
+            [(10, PEER, CREDIT), (90, OWN, DEBIT), (190, PEER, CREDIT)],
+            [DELAYED, DELAYED, UNMATCHED],
+        ),
+    ],
+    ids=[
+        "instant",
+        "batch",
+        "opposite_payments",
+        "reversal",
+        "credit_before_debit",
+        "contra_entry",
+        "collision_with_a_lost_row",
+        "backfill_and_later_loss",
+    ],
+)
+def test_states_of_rows_with_one_hash(arrivals, expected):
+    rows, ledger = np.zeros(len(arrivals), ROW), Ledger()
+    rows["slot"], rows["holder"], rows["direction"] = zip(*arrivals, strict=True)
+    for index, slot in enumerate(rows["slot"].tolist()):
+        ledger.add_rows(rows[index : index + 1], slot)
+    assert ledger.rows["state"].tolist() == match_history(rows)["state"].tolist() == expected
