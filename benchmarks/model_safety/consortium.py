@@ -12,8 +12,10 @@ from benchmarks.quality.consortia import Case, load_banks
 from benchmarks.quality.federation import Federation
 from benchmarks.quality.late_labels.patterns import keep_pattern
 from benchmarks.quality.late_labels.timeline import generate_product_timelines
+from fedspectra.client.averaging import average_parameters, list_averaged_versions
 from fedspectra.learning.epoch import fit_epoch
 from fedspectra.learning.examples import Examples, advance_examples
+from fedspectra.protocol.manifest import summarize_validation
 from fedspectra.protocol.model import ModelSpec
 from fedspectra.protocol.update import ModelVersion
 
@@ -31,6 +33,8 @@ class Consortium(Federation):
         self, dataset: str, bank_count: int, seed: int, data_directory: Path | None
     ) -> None:
         self.fault: str | None = None
+        self._auprcs: tuple[float, ...] = ()
+        self._first_averaged_version = 0
         self.faulty_index = seed % bank_count
         if dataset == "late":
             timelines = generate_product_timelines(
@@ -63,7 +67,14 @@ class Consortium(Federation):
         branch = copy.copy(self)
         branch._generator, branch._versions = copy.deepcopy(self._generator), [*self._versions]
         branch._policy = replace(self._policy, training=replace(self._policy.training, **training))
+        if training:  # `set-policy` ends the mean of the recent versions.
+            branch._first_averaged_version = self._version
         return branch
+
+    def run_rounds(self, round_count: int) -> None:
+        for _ in range(round_count):
+            super().run_rounds(1)
+            self._auprcs += (summarize_validation(self.contributors).auprc or 0.0,)
 
     def deliver_new_pattern(self) -> None:
         """Give the banks four more weeks at once. Their published signatures stay as they are."""
@@ -82,9 +93,17 @@ class Consortium(Federation):
 
     def get_version(self) -> ModelVersion:
         """Return the latest version, as a bank that averages versions has it."""
-        averaged = self.averaged_parameters
+        first = self._first_averaged_version
+        versions = [each for each in list_averaged_versions(self._version) if each >= first]
+        averaged = average_parameters([self._versions[each] for each in versions])
+        auprcs = tuple(filter(None, (self._auprcs[each - 1] for each in versions if each > first)))
         return ModelVersion(
-            self._version, self._policy, self.parameters, None, averaged_parameters=averaged
+            self._version,
+            self._policy,
+            self.parameters,
+            None,
+            averaged_parameters=averaged,
+            published_auprcs=auprcs,
         )
 
     def list_update_alarms(self) -> list[int]:

@@ -28,6 +28,12 @@ groups:
         annotations:
           summary: "New model versions fail the bank's gate, so its scores use an older one; see the log."
 
+      - alert: FedspectraModelUnready
+        expr: fedspectra_client_model_unready == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "The bank lacks a column or an architecture of the consortium's model; see the log."
+
       - alert: FedspectraInputProblem
         expr: fedspectra_client_input_problems > 0
         labels: {severity: warning}

@@ -8,6 +8,22 @@ groups:
         annotations:
           summary: "{{ $labels.bank }} is flagged; its dashboard page has the diagnosis."
 
+      - alert: FedspectraValidationFallen
+        expr: >-
+          max(avg_over_time(fedspectra_validation_auprc[20m]))
+          < 0.6 * max(quantile_over_time(0.75, fedspectra_validation_auprc[1d]))
+        labels: {severity: warning}
+        annotations:
+          summary: "The validation AUPRC is under 60% of its usual value; check the latest set-policy."
+
+      - alert: FedspectraVersionsHeld
+        expr: >-
+          max(fedspectra_holding_banks)
+          >= clamp_min(0.2 * count(max by (bank) (fedspectra_bank_last_version)), 2)
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} banks hold new model versions back; check the latest set-policy."
+
       - alert: FedspectraBankInactive
         expr: scalar(max(fedspectra_version)) - max by (bank) (fedspectra_bank_last_version) > 24
         for: 15m

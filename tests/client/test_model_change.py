@@ -111,9 +111,9 @@ async def consortium(tmp_path, monkeypatch):
             await cluster.close()
 
 
-def pass_candidate(candidate, *references):
+def pass_candidate(candidate, lowest_loss, most_alerts, is_suspect):
     """A few steps on equal banks say nothing about the gate's thresholds."""
-    assert all(len(each.losses) == len(candidate.losses) for each in references)
+    assert all(len(each.losses) == len(candidate.losses) for each in (lowest_loss, most_alerts))
     return Verdict(None)
 
 

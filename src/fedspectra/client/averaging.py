@@ -46,7 +46,7 @@ class VersionAverager:
         self._downloads: dict[int, Download] = {}
 
     async def add_average(self, latest: Download) -> ModelVersion:
-        """Return the version of `latest` with its `averaged_parameters` and `rollback_version`."""
+        """Return the version of `latest` with the fields that the recent versions give."""
         known, recent = self._downloads | {latest.model_version.version: latest}, {}
         for version in list_averaged_versions(latest.model_version.version):
             try:
@@ -57,6 +57,9 @@ class VersionAverager:
             if recent[version].known.header.origin != "training":
                 break
         average = average_parameters([each.model_version.parameters for each in recent.values()])
+        auprcs = tuple(
+            filter(None, (each.known.header.validation.auprc for each in recent.values()))
+        )
         first_version, rollback_version = min(recent), 0
         if (header := recent[first_version].known.header).origin == "rollback":
             with suppress(RejectedError, UnavailableError):
@@ -67,7 +70,10 @@ class VersionAverager:
                     rollback_version = first_version
         self._downloads = recent
         return replace(
-            latest.model_version, averaged_parameters=average, rollback_version=rollback_version
+            latest.model_version,
+            averaged_parameters=average,
+            rollback_version=rollback_version,
+            published_auprcs=auprcs,
         )
 
     async def _download_version(self, version: int) -> Download:

@@ -96,25 +96,32 @@ class Verdict(NamedTuple):
 
 
 def judge_candidate(
-    candidate: Assessment, lowest_loss: Assessment, most_alerts: Assessment
+    candidate: Assessment,
+    lowest_loss: Assessment,
+    most_alerts: Assessment,
+    is_suspect: bool = False,
 ) -> Verdict:
     """Compare `candidate` with the accepted versions that had the lowest loss and the most alerts.
 
     A comparison with only the previous version would pass a slow decline. A candidate whose loss is
-    clearly lower than that of `most_alerts` may have any volume, and takes its place.
+    clearly lower than that of `most_alerts` may have any volume, and takes its place. A few
+    alerts also halve by chance, which counts only against a candidate that `is_suspect`.
     """
     if _is_loss_higher(candidate, lowest_loss):
         ratio = candidate.losses.sum() / lowest_loss.losses.sum()
         return Verdict(f"its held-out loss is {ratio:.2f} times that of the best version")
-    threshold, expected = _measure_volume(most_alerts)
-    count, min_count = int((candidate.scores > threshold).sum()), _MIN_VOLUME_FACTOR * expected
-    max_count = _MAX_VOLUME_FACTOR * expected + _MAX_NEW_ALERT_SHARE * len(candidate.scores)
     is_better = _is_loss_higher(most_alerts, candidate)
-    if expected and not (is_better or min_count <= count <= max_count):
-        return Verdict(
-            f"it scores {count:,} of {len(candidate.scores):,} tested accounts above {threshold}, "
-            f"against {expected:,} under an earlier version"
-        )
+    for min_alert_count in (_MIN_ALERT_COUNT, 1)[: 1 + is_suspect]:
+        threshold, expected = _measure_volume(most_alerts, min_alert_count)
+        count, min_count = int((candidate.scores > threshold).sum()), _MIN_VOLUME_FACTOR * expected
+        max_count = _MAX_VOLUME_FACTOR * expected + _MAX_NEW_ALERT_SHARE * len(candidate.scores)
+        if expected and not (is_better or min_count <= count <= max_count):
+            return Verdict(
+                f"it scores {count:,} of {len(candidate.scores):,} tested accounts above "
+                f"{threshold}, against {expected:,} under an earlier version"
+            )
+    if is_suspect:  # It must not lower the standard for the next one.
+        return Verdict(None, _is_loss_higher(lowest_loss, candidate), is_better)
     has_lowest_loss = bool(candidate.losses.sum() <= lowest_loss.losses.sum())
     return Verdict(
         None,
@@ -123,11 +130,11 @@ def judge_candidate(
     )
 
 
-def _measure_volume(assessment: Assessment) -> tuple[float, int]:
+def _measure_volume(assessment: Assessment, min_count: int = _MIN_ALERT_COUNT) -> tuple[float, int]:
     """Return the highest threshold above which `assessment` has enough alerts, and their number."""
     for threshold in _ALERT_THRESHOLDS:
         count = int((assessment.scores > threshold).sum())
-        if _MIN_ALERT_COUNT <= count <= _MAX_ALERT_SHARE * len(assessment.scores):
+        if min_count <= count <= _MAX_ALERT_SHARE * len(assessment.scores):
             return threshold, count
     return _ALERT_THRESHOLDS[-1], 0
 

@@ -19,6 +19,7 @@ NotificationEvent = Literal[
     "version_held",
     "input_set_aside",
     "model_unready",
+    "model_degraded",
 ]
 
 

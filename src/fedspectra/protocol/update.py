@@ -26,6 +26,8 @@ class ModelVersion:
     """The mean of `parameters` and those of the versions just before. Scores use it, if present."""
     rollback_version: int = 0
     """The first of those versions if it returned to an earlier model, and otherwise 0."""
+    published_auprcs: tuple[float, ...] = ()
+    """The validation AUPRCs in the headers of those versions."""
 
 
 @dataclass(frozen=True)

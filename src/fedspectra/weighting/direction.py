@@ -11,7 +11,7 @@ from fedspectra.protocol.tensors import TensorLayout
 
 REFERENCE_DISTANCE = 4
 """The model's movement is taken over at most this many rounds before the base version."""
-_MAX_SAMPLE_SIZE = 12_000
+_MAX_SAMPLE_SIZE = 6000
 _DECAY_TOLERANCE = 0.2
 
 

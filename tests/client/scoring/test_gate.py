@@ -74,6 +74,22 @@ def test_slow_decline_never_halves_the_alerts(select_version, graph, tmp_path):
     assert min(counts) > counts[0] / 2 > 10
 
 
+def test_few_alerts_may_halve_unless_the_consortiums_validation_has_fallen(
+    select_version, monkeypatch
+):
+    def assess_epochs(graph, examples, epochs):
+        counts = [4 if each.version == 40 else 2 for each in epochs]
+        return [Assessment(np.float32(np.arange(5000) < count), np.zeros(0)) for count in counts]
+
+    monkeypatch.setattr(gate, "assess_epochs", assess_epochs)
+    select_version(40, published_auprcs=(0.4, 0.38, 0.42))
+
+    held = select_version(41, published_auprcs=(0.4, 0.1, 0.4))
+
+    assert "it scores 2 of 5,000 tested accounts above 0.5, against 4" in held.hold_message
+    assert select_version(42, published_auprcs=(0.4, 0.3, 0.4)).model_version.version == 42
+
+
 def test_early_versions_and_a_rollback_pass(select_version):
     select_version(3)
     assert select_version(4, 0).model_version.version == 4

@@ -33,6 +33,7 @@ logger = logging.getLogger(__name__)
 
 _ACCEPTED, _PINNED = "accepted.bin", "pinned.bin"
 _REFERENCES = ("lowest-loss.bin", "most-alerts.bin")
+_MIN_VALIDATION_FACTOR = 0.6
 _FIRST_REFERENCE_VERSION = 15
 """The alerts of earlier versions halve and double in healthy training. That also applies to a new
 network for as many versions."""
@@ -142,10 +143,14 @@ class VersionGate:
             return Verdict(str(error).rstrip("."))
         if accepted is None or _is_unconditional(latest, accepted):
             return Verdict(None, has_lowest_loss=True, has_most_alerts=True)
-        for name in _REFERENCES:
-            reference = self._load_applicable_version(name, graph) or accepted
-            epochs.append(self._epochs.get_epoch(graph, examples, reference))
-        return judge_candidate(*assess_epochs(graph, examples, epochs))
+        references = [
+            self._load_applicable_version(name, graph) or accepted for name in _REFERENCES
+        ]
+        epochs += (self._epochs.get_epoch(graph, examples, each) for each in references)
+        candidate, lowest_loss, most_alerts = assess_epochs(graph, examples, epochs)
+        return judge_candidate(
+            candidate, lowest_loss, most_alerts, _has_validation_fallen(latest, references)
+        )
 
     def _load_version(self, name: str) -> ModelVersion | None:
         revision = read_file_revision(self._directory / name)
@@ -168,6 +173,11 @@ class VersionGate:
 def _can_apply(model_version: ModelVersion, graph: Graph) -> bool:
     model = model_version.policy.model
     return {*model.feature_names} <= {*graph.feature_names} and is_installed(model.architecture)
+
+
+def _has_validation_fallen(latest: ModelVersion, references: list[ModelVersion]) -> bool:
+    usual = max(np.median(each.published_auprcs or 0) for each in references)
+    return bool(min(latest.published_auprcs, default=1) < _MIN_VALIDATION_FACTOR * usual)
 
 
 def _is_unconditional(latest: ModelVersion, accepted: ModelVersion) -> bool:

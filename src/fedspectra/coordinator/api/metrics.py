@@ -50,6 +50,7 @@ class _ReplicaCollector(Collector):
         certificate = read_certificate(self._replica.config.kit_directory / layout.CERTIFICATE)
         saturated_time = self._replica.load.saturation.get_longest_duration()
         expiry = certificate.not_valid_after_utc.timestamp()
+        holding_count = sum(each.holds_version for each in status.list_active_clients())
         return [
             ("certificate_expiry_timestamp_seconds", "Of this replica's certificate.", expiry),
             ("has_majority", "1 if this replica can reach a majority.", status.has_majority),
@@ -60,6 +61,7 @@ class _ReplicaCollector(Collector):
             ("version_contributors", "Its number of contributors.", head.contributor_count),
             ("validation_auprc", "Mean over its unflagged contributors.", head.validation.auprc),
             ("validation_loss", "Mean over its unflagged contributors.", head.validation.loss),
+            ("holding_banks", "Banks whose gate holds versions back.", holding_count),
             ("round_elapsed_seconds", "Time since the round's start.", current.elapsed_seconds),
             ("round_deadline_seconds", "The policy's round_deadline.", policy.round_deadline),
             ("round_reported_banks", "Banks in the round.", len(current.reported_clients)),

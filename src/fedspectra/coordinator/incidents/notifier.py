@@ -1,4 +1,4 @@
-"""Tells the operator's webhook about incidents, stalled rounds and lost replicas."""
+"""Tells the operator's webhook about incidents, bad models, stalled rounds and lost replicas."""
 
 import asyncio
 import logging
@@ -10,6 +10,7 @@ from yarl import URL
 from fedspectra.coordinator.etcd.gateway import EtcdError
 from fedspectra.coordinator.etcd.operations import Put
 from fedspectra.coordinator.incidents.events import list_events, list_restore_events
+from fedspectra.coordinator.incidents.model_alerts import ModelAlerts
 from fedspectra.coordinator.replica import Replica
 from fedspectra.protocol.base import compute_digest
 from fedspectra.protocol.errors import UnavailableError
@@ -34,6 +35,7 @@ class Notifier:
 
     def __init__(self, replica: Replica, url: URL) -> None:
         self._replica, self._url = replica, url
+        self._model_alerts = ModelAlerts(replica.chain)
         self._delivered_version = -1
         self._receiver = compute_digest(str(url).encode()).encode()
         self._own_cursor_key = _RECEIVER_CURSOR_PREFIX + self._receiver.decode()
@@ -141,6 +143,7 @@ class Notifier:
             for each in status.replicas
             if not each.is_healthy
         }
+        conditions += await self._model_alerts.list_alerts(status)
         return conditions + [
             Notification(
                 id=_format_outage_id(name, version),
