@@ -8,6 +8,7 @@ tests:
       - {series: fedspectra_client_model_version, values: 1+1x10}
       - {series: fedspectra_client_last_version_timestamp_seconds, values: 0x610}
       - {series: fedspectra_client_version_held, values: 0x10 1x600}
+      - {series: fedspectra_client_model_unready, values: 0x10 1x600}
       - {series: fedspectra_client_input_problems, values: 0x10 1x600}
       - {series: 'fedspectra_client_step_overdue{step="ingest"}', values: 0x10 1x600}
       - {series: 'fedspectra_client_step_failures_total{step="train"}', values: 0x10 1+1x600}
@@ -16,4 +17,4 @@ tests:
       - {eval_time: 10m, expr: ALERTS, exp_samples: []}
       - eval_time: 9h
         expr: count(ALERTS{alertstate="firing"})
-        exp_samples: [{labels: "{}", value: 8}]
+        exp_samples: [{labels: "{}", value: 9}]

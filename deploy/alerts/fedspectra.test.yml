@@ -6,6 +6,8 @@ tests:
     input_series:
       - {series: 'fedspectra_bank_flagged{bank="a"}', values: 0x10 1x600}
       - {series: 'fedspectra_bank_last_version{bank="a"}', values: 1+1x10 11x600}
+      - {series: fedspectra_validation_auprc, values: 0.4x500 0.1x110}
+      - {series: fedspectra_holding_banks, values: 1x10 2x600}
       - {series: fedspectra_version, values: 1+1x610}
       - {series: fedspectra_round_elapsed_seconds, values: 200x10 260+60x600}
       - {series: fedspectra_round_deadline_seconds, values: 240x610}
@@ -21,6 +23,8 @@ tests:
         expr: count by (alertname) (ALERTS{alertstate="firing"})
         exp_samples:
           - {labels: '{alertname="FedspectraBankFlagged"}', value: 1}
+          - {labels: '{alertname="FedspectraValidationFallen"}', value: 1}
+          - {labels: '{alertname="FedspectraVersionsHeld"}', value: 1}
           - {labels: '{alertname="FedspectraBankInactive"}', value: 1}
           - {labels: '{alertname="FedspectraRoundDelayed"}', value: 1}
           - {labels: '{alertname="FedspectraReplicaDown"}', value: 1}

@@ -22,6 +22,7 @@ class Chain:
     def create_download(self, version):
         header = SimpleNamespace(
             origin="rollback" if version == self.rollback_version else "training",
+            validation=SimpleNamespace(auprc=None),
             model_digest=version - (version == self.policy_version),
         )
         model_version = ModelVersion(version, None, {"weight": np.float32([version])}, None)

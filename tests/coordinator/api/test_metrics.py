@@ -1,18 +1,22 @@
 import re
+from dataclasses import replace
 from pathlib import Path
 
 import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
+from fedspectra.protocol.model import ValidationMetrics
 from fedspectra.protocol.wire import RejectedError
-from tests.support.coordinator.cluster import run_cluster
+from tests.support.coordinator.cluster import create_update, run_cluster
 
 RULES_PATH = Path(__file__).parents[3] / "deploy" / "alerts" / "fedspectra.rules.yml"
 
 
 async def test_metrics_follow_the_round_and_cover_the_alert_rules(tmp_path):
     async with run_cluster(tmp_path, {"large": 900, "small": 100}, round_deadline=0) as cluster:
-        await cluster.run_round(0, "large")
+        update = replace(create_update(), validation=ValidationMetrics(auprc=0.4))
+        await cluster.submit("large", 0, update)
+        await cluster.wait_for_manifest(1)
         await cluster.request("small", "GET", "/v1/versions/latest/bundle")
         await cluster.submit("small", 1)
         with pytest.raises(RejectedError, match="needs the role"):
