@@ -41,6 +41,20 @@ def test_only_the_recipient_reads_an_item_until_it_acknowledges_it():
     assert (later.items, later.members, banks.mailbox.byte_count) == ([], {}, 0)
 
 
+def test_each_bank_learns_every_member_once_and_only_it_reads_its_note(monkeypatch):
+    monkeypatch.setattr(mailbox_module, "MEMBER_CHUNK_LENGTH", 2)
+    banks = Banks()
+    reply = banks.send_request("a")
+    assert (len(reply.member_chunks), [*reply.decode_members()]) == (1, ["a", "b", "c"])
+    banks.mailbox.handle_request("d", MailboxRequest(note=b"list"), banks.enrollments, 0)
+    reply = banks.send_request("a", cursor=reply.cursor)
+    assert reply.decode_members()["d"] == ("D",)
+    assert banks.send_request("a", cursor=reply.cursor).decode_members() == {}
+    request = MailboxRequest(reads_note=True)
+    notes = [banks.mailbox.handle_request(i, request, banks.enrollments, 0).note for i in "ad"]
+    assert notes == [None, b"list"]
+
+
 def test_revoked_bank_neither_gets_nor_sends_an_item():
     banks = Banks()
     banks.send_request("a", Item("b", b"before"))

@@ -105,7 +105,8 @@ def format_status(status: "ClusterStatus") -> str:
         rows.append(("Banks", f"limited monitoring ({limit}): {names}"))
     for release in sorted({bank.release for bank in banks if bank.release}):
         names = _format_banks([bank.client_id for bank in banks if bank.release == release])
-        rows.append(("Banks", f"release {release}: {names}"))
+        note = ", without reconciliation until they upgrade" if release.startswith("0.3.") else ""
+        rows.append(("Banks", f"release {release}: {names}{note}"))
     if expiries := sorted(
         (bank.certificate_expires_at, bank.client_id)
         for bank in banks

@@ -103,12 +103,17 @@ class CounterpartyWorker:
     async def _run_round(
         self, participant: Participant, pinned: Round, is_trained: asyncio.Event
     ) -> None:
+        is_active = True
         for is_final in (False, True):
-            await self._post_items(participant, [])
+            # A small bank has nothing to send or receive in most rounds, and asks only once.
+            if is_active:
+                await self._post_items(participant, [])
+            is_active = any(each.items or each.members for each in self._replies)
             exchange_items = partial(self._exchange_items, pinned, is_final)
             items = await self._steps.run_step("reconciliation", exchange_items)
             if items or self._noted != (self._cursor.mailbox_id, self.disagreements):
                 await self._post_items(participant, items or [])
+                is_active = True
             await is_trained.wait()
 
     def _exchange_items(self, pinned: Round, is_final: bool) -> list[Item]:

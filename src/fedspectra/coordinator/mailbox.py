@@ -8,6 +8,9 @@ from collections import Counter, OrderedDict, defaultdict, deque
 from collections.abc import Mapping
 from typing import NamedTuple
 
+import msgspec
+import zstandard
+
 from fedspectra.protocol.base import ClientId
 from fedspectra.protocol.kit import Enrollment
 from fedspectra.protocol.mailbox import (
@@ -21,6 +24,8 @@ from fedspectra.protocol.mailbox import (
 EXPIRY_SECONDS = 3600.0
 SENDER_QUOTA_BYTES = 128 << 20
 CAPACITY_BYTES = 1 << 30
+MEMBER_CHUNK_LENGTH = 256
+"""Every bank reads all members at its start, so each so many of them are encoded once."""
 
 
 class _StoredItem(NamedTuple):
@@ -43,6 +48,7 @@ class Mailbox:
         self._codes: dict[ClientId, tuple[str, ...]] = {}
         """The codes of the members: the banks that have sent a request."""
         self._member_log: list[ClientId] = []
+        self._member_chunks: list[bytes] = []
         self._notes: dict[ClientId, bytes] = {}
 
     def handle_request(
@@ -71,6 +77,9 @@ class Mailbox:
         if self._codes.get(bank) != codes:
             self._codes[bank] = codes
             self._member_log.append(bank)
+            if not len(self._member_log) % MEMBER_CHUNK_LENGTH:
+                content = msgspec.msgpack.encode(self._list_members(-MEMBER_CHUNK_LENGTH))
+                self._member_chunks.append(zstandard.compress(content))
         cursor = request.cursor if request.cursor.mailbox_id == self._id else MailboxCursor()
         while self._items and (oldest := next(iter(self._items.values()))).expires_at <= now:
             self._remove_first_item(oldest.recipient)
@@ -89,12 +98,17 @@ class Mailbox:
             if is_enrolled(item.bank):
                 items.append(item)
                 byte_count += item.byte_count
+        chunked_count = MEMBER_CHUNK_LENGTH * len(self._member_chunks)
         return MailboxReply(
             cursor=MailboxCursor(self._id, last_serial, len(self._member_log)),
             items=items,
-            members={name: self._codes[name] for name in self._member_log[cursor.member_count :]},
+            members=self._list_members(max(cursor.member_count, chunked_count)),
+            member_chunks=self._member_chunks[cursor.member_count // MEMBER_CHUNK_LENGTH :],
             has_more=bool(queue) and queue[-1] > last_serial,
         )
+
+    def _list_members(self, start: int) -> dict[ClientId, tuple[str, ...]]:
+        return {name: self._codes[name] for name in self._member_log[start:]}
 
     def _add_item(self, recipient: ClientId, item: Item, now: float) -> None:
         spare_bytes = SENDER_QUOTA_BYTES - self._sender_bytes[item.bank]

@@ -2,6 +2,8 @@
 
 from typing import Annotated
 
+import msgspec
+import zstandard
 from msgspec import Meta
 
 from fedspectra.protocol.base import ClientId, Message
@@ -53,5 +55,15 @@ class MailboxReply(Message, frozen=True, kw_only=True, omit_defaults=True):
     items: list[Item] = []
     members: dict[ClientId, tuple[str, ...]] = {}
     """The normalized bank codes of the banks that have joined, or whose codes have changed."""
+    member_chunks: list[bytes] = []
+    """Earlier `members`, each chunk as MessagePack under Zstandard."""
     has_more: bool = False
     note: bytes | None = None
+
+    def decode_members(self) -> dict[ClientId, tuple[str, ...]]:
+        """Return the codes of all members in this reply."""
+        members: dict[ClientId, tuple[str, ...]] = {}
+        for chunk in self.member_chunks:
+            content = zstandard.decompress(chunk)
+            members |= msgspec.msgpack.decode(content, type=dict[ClientId, tuple[str, ...]])
+        return members | self.members

@@ -196,7 +196,7 @@ def decode_update_suffix(content: bytes) -> UpdateMetadata:
             f"the metadata has {len(metadata)} bytes; send {MAX_METADATA_BYTES} at most",
         )
     decoded = decode_message(metadata, UpdateMetadata)
-    if separator and not (decoded.report.release or "").startswith(("0.2.", "0.3.")):
+    if separator and not (decoded.report.release or "0.3.").startswith(("0.2.", "0.3.")):
         raise ProtocolError("the metadata is followed by a zero byte; send nothing after it")
     return decoded
 

@@ -1,12 +1,13 @@
 """Finds the offset of a reference's clock, from the fluctuations that it shares with the bank."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Mapping
 
 import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
 
 from fedspectra.arrays import BoolArray, FloatArray
+from fedspectra.protocol.evidence import SLOTS_PER_DAY
 from fedspectra.reconciliation.links import Mirror, Publication
 from fedspectra.reconciliation.series import COUNTS, HOUR_SLOTS, MARKS, SLOT_COUNT, UNKNOWN
 
@@ -31,8 +32,11 @@ def fit_offsets(publication: Publication, mirrors: Mapping[str, Mirror]) -> None
     offsets = np.arange(-MAX_OFFSET, MAX_OFFSET + 1, OFFSET_STEP)
     end, undecided = publication.counts.slots.end, {}
     for name, mirror in mirrors.items():
-        own = publication.create_slots(name)
-        assert own is not None and mirror.slots is not None
+        serials = mirror.history_serial, publication.counts.recount_serial, end // SLOTS_PER_DAY
+        if mirror.offset is not None and mirror.fitted_serials == serials:
+            continue
+        own, mirror.fitted_serials = publication.create_slots(name), serials
+        assert own is not None
         own.values[MARKS] = UNKNOWN * ~publication.is_known
         signs, start = _find_signs(own.values), end - SLOT_COUNT
         previous, mirror.offset = mirror.offset, mirror.offset or 0
@@ -57,20 +61,20 @@ def fit_offsets(publication: Publication, mirrors: Mapping[str, Mirror]) -> None
 def follow_jumps(
     publication: Publication, mirrors: Mapping[str, Mirror], factors: FloatArray
 ) -> BoolArray:
-    """Move the offsets of those `mirrors` by an hour whose latest slots fit far better then.
+    """Move the offsets of those `mirrors` by whole hours whose latest slots fit far better then.
 
     Return those that fit only somewhat better. `factors` is that of `PairModel`. The references
-    that lead or lag by about an hour are tested together, since a change of the bank's own clock
-    moves all of them.
+    with about the same lead are tested together, since a change of the bank's own clock moves all
+    of them.
     """
     assert publication.counts.slots is not None
     end = publication.counts.slots.end
-    groups: dict[int, list[tuple[int, Mirror, float]]] = {-HOUR_SLOTS: [], HOUR_SLOTS: []}
+    groups: dict[int, list[tuple[int, Mirror, float]]] = defaultdict(list)
     for index, (name, mirror) in enumerate(mirrors.items()):
-        assert mirror.slots is not None and mirror.offset is not None
+        assert mirror.offset is not None
         lead = mirror.slots.end - mirror.offset - end
-        if MIN_JUMP_LAG <= abs(lead) <= 2 * HOUR_SLOTS:
-            shift = HOUR_SLOTS * int(np.sign(lead))
+        if MIN_JUMP_LAG <= abs(lead) <= MAX_OFFSET:
+            shift = HOUR_SLOTS * (round(lead / HOUR_SLOTS) or int(np.sign(lead)))
             moved, current = (
                 _measure_fits(publication, name, mirror, factors[index], each)
                 for each in (shift, 0)
@@ -95,7 +99,7 @@ def _measure_fits(
     """Return the log likelihood ratio of agreeing counts to independent ones, in each suffix of
     the latest slots that both banks have if the offset of `mirror` moves by `shift`."""
     slots, index = publication.counts.slots, publication.indices.get(name)
-    assert slots is not None and mirror.slots is not None and mirror.offset is not None
+    assert slots is not None and mirror.offset is not None
     if index is None:
         return np.zeros(JUMP_SLOT_COUNT)
     offset = mirror.offset + shift

@@ -23,6 +23,8 @@ MIN_CHANGE_DAYS = 7
 """Over a week, the transfers in flight at its two ends nearly cancel."""
 MIN_EARLIER_DAYS = 2
 MIN_ROW_COUNT = 50
+IN_FLIGHT_ERROR = 0.5
+MAX_FLIGHT_DAYS = 4
 LOST_DIRECTION_EFFECT = -1.7
 """No holiday holds back this much of one direction."""
 
@@ -137,8 +139,15 @@ def find_fault(daily: DailySums, norm: DailyNorm) -> DailyFault:
         later, earlier = means = (weights * by_day).sum(axis=2) / precisions
         misfits = (weights * (by_day - means[:, :, None]) ** 2)[1].sum(axis=1)
         inflations = np.maximum(misfits / ((~is_later).sum(axis=1) - 1), 1)
-        errors = np.sqrt((1 / precisions).sum(axis=0) * inflations + (earlier / 4) ** 2)
-        changes = get_shared_effect(np.stack([remove_accepted(later), later - earlier], axis=-1))
+        # Banks differ in how many of their rows are in flight, as over a weekend.
+        common = (weights[0] * daily.common_effects).sum(axis=1) / precisions[0]
+        errors = np.sqrt(
+            (1 / precisions).sum(axis=0) * inflations
+            + (earlier / 4) ** 2
+            + (IN_FLIGHT_ERROR * common) ** 2
+        )
+        bounds = remove_accepted(later), later - earlier, _compute_net_effects(daily, len(later))
+        changes = get_shared_effect(np.stack(bounds, axis=-1))
         levels = np.abs(get_shared_effect(changes / errors)) / CHANGE_DEVIATION
         onset = int(levels.argmax())
         # The day of the onset is partly healthy, so the later days alone can show a larger effect.
@@ -189,6 +198,18 @@ def _find_remaining_fault(daily: DailySums, norm: DailyNorm, fault: DailyFault) 
         return fault
     remaining = DailySums._make(each[effects < effects.max() / 2] for each in daily)
     return find_fault(remaining, norm) if remaining.sizes.sum() >= MIN_ROW_COUNT else fault
+
+
+def _compute_net_effects(daily: DailySums, count: int) -> FloatArray:
+    """Return twice the effect of the latest 1 to `count` days that the days before do not offset.
+
+    A bank that books a transfer days before its counterparty has a surplus, and later a deficit.
+    """
+    effects = daily.differences[count - 1 :] / (daily.sizes[count - 1 :] + 1)
+    usual = get_shared_effect(np.median(effects, axis=0))
+    totals = np.cumsum(daily.differences - usual * daily.sizes, axis=0)
+    stops = np.minimum(np.arange(count)[:, None] + np.arange(MAX_FLIGHT_DAYS), len(totals) - 1)
+    return np.asarray(2 * get_shared_effect(totals[stops].mT) / (daily.sizes.cumsum(0)[:count] + 1))
 
 
 def _compute_margins(daily: DailySums, norm: DailyNorm) -> FloatArray:

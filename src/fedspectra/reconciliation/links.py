@@ -5,7 +5,9 @@ until then it has only the periods from before the gap.
 """
 
 import secrets
+import zlib
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import numpy as np
 
@@ -24,6 +26,7 @@ from fedspectra.reconciliation.series import (
     DAY_COLUMN_COUNT,
     DAY_COUNT,
     HOUR_SLOTS,
+    MARKS,
     SLOT_COUNT,
     UNKNOWN,
     Int32Array,
@@ -38,6 +41,8 @@ doubles up to the maximum."""
 _REPEAT_DISTANCE = 64
 """An update that is at most this far behind is a repetition, and no sign of a gap."""
 _MAX_ROUTINE_CHANGES = 64 * 4
+_NO_SLOTS = Series(0, np.zeros((COUNTS.stop, 0), np.int32))
+_PROMPT_UPDATE_COUNT = 3
 _SEQUENCE_MASK = (1 << 32) - 1
 
 
@@ -56,7 +61,8 @@ class Publication:
     """[column, day], with zeros for `COUNTS`. The object is replaced only if it changes."""
     size_level: int
     day_serial: int
-    """Changes with the days."""
+    """Changes with the days, and `serial` with anything."""
+    serial: int
 
     def create_slots(self, name: str) -> Series | None:
         """Return the slots with the counterparty `name`."""
@@ -76,28 +82,39 @@ class Publication:
         return np.asarray(counts.values[index])
 
 
+class _Serials(NamedTuple):
+    """Tell whether a `Publication` has changed since an update."""
+
+    publication: int
+    days: int
+    period: int
+    is_flagged: bool
+
+
 class Mirror:
     """What a reference has reported, on its own clock."""
 
     def __init__(self, days: Series) -> None:
         self.days, self.size_level, self.state = days, 0, HEALTHY
-        self.slots: Series | None = None
+        self.slots = _NO_SLOTS
         self.late_share, self.elapsed_share = 0.0, 1.0
         self.history_serial = self.day_serial = 0
         """They change when many of the slots do, and with the days or the state."""
         self.offset: int | None = None
         """The slots by which its clock is ahead of the bank's, if that has been found."""
+        self.fitted_serials: object = None
         self.jump: tuple[int, int] | None = None
         """The bank's slot in which `offset` last changed, and its former value."""
 
     def select_slots(self, start: int, stop: int) -> Int32Array:
         """Return the slots that the bank numbers `start:stop`. `offset` must be known."""
-        assert self.slots is not None and self.offset is not None
+        assert self.offset is not None
         values = self.slots.select_periods(start + self.offset, stop + self.offset)
         if self.jump and (length := min(self.jump[0], stop) - start) > 0:
             first = start + self.jump[1]
             values[:, :length] = self.slots.select_periods(first, first + length)
-            values[0, max(self.jump[0] - start - 2 * HOUR_SLOTS, 0) : length] = UNKNOWN
+            margin = abs(self.offset - self.jump[1]) + HOUR_SLOTS
+            values[MARKS, max(self.jump[0] - start - margin, 0) : length] = UNKNOWN
         return values
 
 
@@ -114,10 +131,11 @@ class Link:
         self._crossed_sequence: int | None = None
         self._must_request = False
         self._idle_count, self._retry_count = 0, _RETRY_EXCHANGES
-        self._publication: Publication | None = None
+        self._sent_serials = _Serials(0, 0, 0, False)
         self._sent_slots: Series | None = None
         self._sent_days: Series | None = None
-        self._sent_marks: tuple[int, int, int] | None = None
+        self._update_count = 0
+        """Since the last request for the history."""
 
     def set_period(self, period: int) -> None:
         """Ask for an update every `period` slots, or for none with 0."""
@@ -132,7 +150,7 @@ class Link:
         # A request can cross the latest update.
         current = None, self._sent_sequence, self._crossed_sequence
         if not envelope.period or envelope.last_sequence not in current:
-            self._publication = self._sent_marks = self._sent_slots = self._sent_days = None
+            self._update_count, self._sent_slots, self._sent_days = 0, None, None
         if (update := envelope.update) is None:
             return
         distance = (self._received_sequence - update.sequence) & _SEQUENCE_MASK
@@ -158,8 +176,9 @@ class Link:
         # A reference probably wants the bank's counts too, and gets them an exchange sooner.
         period = self.period if self._peer_period is None else self._peer_period
         previous_sequence = self._sent_sequence
-        is_due = period and not (is_final and self._sent_marks)
-        update = self._create_update(publication, period) if is_due else None
+        update = None
+        if period and not (is_final and self._update_count):
+            update = self._create_update(publication, period)
         self._crossed_sequence = previous_sequence if update else None
         if not (update or self._must_request):
             return None
@@ -168,11 +187,15 @@ class Link:
         return CountEnvelope(self.period, update, last_sequence)
 
     def _create_update(self, publication: Publication, period: int) -> CountUpdate | None:
-        counts, is_history = publication.counts, self._sent_marks is None
-        marks = publication.state, publication.day_serial, 0
-        if counts.slots:
-            marks = *marks[:2], counts.slots.end // period
-        if marks == self._sent_marks and (period > 1 or publication is self._publication):
+        counts, is_history, sent = publication.counts, not self._update_count, self._sent_serials
+        # The name spreads a large bank's updates over the period, and aligns those of a recipient.
+        slot = (counts.slots.end + zlib.crc32(self.name.encode())) // period if counts.slots else 0
+        serials = _Serials(
+            publication.serial, publication.day_serial, slot, publication.state == FLAGGED
+        )
+        is_stream = counts.slots is not None and counts.late_share is not None
+        can_wait = period > 1 and is_stream and self._update_count >= _PROMPT_UPDATE_COUNT
+        if not is_history and (serials[2:] == sent[2:] if can_wait else serials[0] == sent[0]):
             return None
         slot_changes = day_changes = None
         if slots := publication.create_slots(self.name):
@@ -183,14 +206,14 @@ class Link:
                 round(100 * counts.elapsed_share),
                 encode_changes(slots, self._sent_slots),
             )
-        if self._sent_marks is None or self._sent_marks[1] != publication.day_serial:
+        if is_history or sent.days != serials.days:
             days = publication.create_days(self.name)
             changes = encode_changes(days, self._sent_days)
             if changes or self._sent_days is None or self._sent_days.end != days.end:
                 day_changes = DayChanges(days.end, publication.size_level, changes)
             self._sent_days = days
-        self._publication = publication if period == 1 else None
-        self._sent_marks, self._sent_slots = marks, slots
+        self._sent_serials, self._sent_slots = serials, slots
+        self._update_count += 1
         sequence = secrets.randbits(32) if is_history else self._sent_sequence + 1
         self._sent_sequence = sequence & _SEQUENCE_MASK
         return CountUpdate(
@@ -199,7 +222,7 @@ class Link:
 
     def _apply_update(self, update: CountUpdate) -> None:
         base = None if update.is_history else self.mirror
-        slots, days = None, base.days if base else None
+        slots, days = _NO_SLOTS, base.days if base else None
         if each := update.slots:
             shape = COUNTS.stop + 2 * each.has_channel, SLOT_COUNT
             slots = apply_changes(each.changes, base.slots if base else None, each.end, shape)
@@ -213,7 +236,7 @@ class Link:
             mirror.state == FLAGGED
         )
         mirror.history_serial += bool(
-            each and (not (base and base.slots) or len(each.changes) > _MAX_ROUTINE_CHANGES)
+            each and (not (base and base.slots.end) or len(each.changes) > _MAX_ROUTINE_CHANGES)
         )
         mirror.slots, mirror.days, mirror.state = slots, days, update.state
         if update.days:

@@ -72,7 +72,7 @@ def collect_pairs(
     marks = np.zeros((len(mirrors), 1, stop - start), np.int32)
     ends = np.zeros((len(mirrors), 1, 1), np.int64)
     for index, (name, each) in enumerate(mirrors.items()):
-        assert each.slots is not None and each.offset is not None
+        assert each.offset is not None
         values = each.select_slots(start, stop)
         columns = INSTANT_COUNTS if is_instant[index] else COUNTS
         ends[index] = each.slots.end - each.offset

@@ -15,7 +15,12 @@ from fedspectra.protocol.evidence import DAY_SECONDS, SLOTS_PER_DAY, STREAM_SOUR
 from fedspectra.protocol.incident import Incident
 from fedspectra.protocol.manifest import Contributor
 from fedspectra.reconciliation.counting import Counts
-from fedspectra.reconciliation.daily_faults import DailyFault, DailyNorm, find_new_fault
+from fedspectra.reconciliation.daily_faults import (
+    CLOSING_LEVEL,
+    DailyFault,
+    DailyNorm,
+    find_new_fault,
+)
 from fedspectra.reconciliation.daily_scorer import DailyMemory, judge_days
 from fedspectra.reconciliation.days import DailyComparison, compare_days
 from fedspectra.reconciliation.disagreements import iter_daily_disagreements, merge_disagreements
@@ -27,6 +32,7 @@ from fedspectra.reconciliation.marks import SlotMarker
 from fedspectra.reconciliation.series import SLOT_COUNT
 from fedspectra.reconciliation.slot_scorer import SlotScorer
 
+MIN_BACKLOG_SHARE = 0.002
 BUSY_DAILY_ROW_COUNT = 4 * SLOTS_PER_DAY
 BUSY_SUBSCRIPTION, QUIET_SUBSCRIPTION = (160, 1), (24, 6)
 """The number of references and the slots between their updates, for a bank with at least
@@ -70,7 +76,7 @@ class Reconciler:
         self._day_inputs: object = None
         self._own_day_serial = self._day_serial = 0
         self._judgement: tuple[DailyFault, DailyNorm] | None = None
-        self._is_suspected = False
+        self._is_suspected = self._has_backlog = False
 
     @property
     def reference_names(self) -> Sequence[str]:
@@ -86,6 +92,7 @@ class Reconciler:
         self._counts, self._incidents = counts, summary
         if counts is previous:
             return
+        self._has_backlog = _has_backlog(previous, counts)
         self._indices = {name: index for index, name in enumerate(counts.names)}
         if previous is None or not (
             previous.days.end == counts.days.end
@@ -134,6 +141,8 @@ class Reconciler:
                 result = find_new_fault(
                     result, days.sums, norm, incidents.explained_days, incidents.open_signs
                 )
+                if self._has_backlog and result and result.level > CLOSING_LEVEL:
+                    result = result if result.sign_index else None
             intervals[DAILY_SOURCE] = result and create_daily_interval(
                 result, counts.snapshot, cursors.get(DAILY_SOURCE), is_stream
             )
@@ -147,7 +156,7 @@ class Reconciler:
         evidence = {key: Evidence(intervals=(each,)) for key, each in intervals.items() if each}
         if not incidents.is_flagged:
             return Findings(evidence)
-        found = [*self._slot_scorer.iter_disagreements(publication, mirrors, incidents.open_slot)]
+        found = [*self._slot_scorer.iter_disagreements(publication, incidents.open_slot)]
         if fault:
             found += iter_daily_disagreements(days, fault, counts.days.end)
         names = {each.counterparty for each in found}
@@ -226,5 +235,14 @@ class Reconciler:
                 self._days.columns,
                 self._days.size_level,
                 self._day_serial,
+                latest.serial + 1 if latest else 0,
             )
         return self._publication
+
+
+def _has_backlog(previous: Counts | None, counts: Counts) -> bool:
+    """Return whether the rows of the last complete day were still arriving in `counts`."""
+    if previous is None or previous.days.end != counts.days.end:
+        return False
+    earlier, later = (int(each.days.values[..., -1].sum()) for each in (previous, counts))
+    return later > (1 + MIN_BACKLOG_SHARE) * earlier

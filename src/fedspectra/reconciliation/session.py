@@ -104,7 +104,7 @@ class PeerSession:
         """Return the valid bundles of `replies`, with their senders. Any other counts as lost."""
         received = []
         for reply in replies:
-            self._directory.add_members(reply.members)
+            self._directory.add_members(reply.decode_members())
             for item in reply.items:
                 try:
                     if opened := self._directory.open_item(item):

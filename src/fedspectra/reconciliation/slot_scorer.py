@@ -31,6 +31,8 @@ from fedspectra.reconciliation.slot_scores import score_counts, score_silences
 from fedspectra.reconciliation.windows import SlotScore
 
 REFIT_SLOT_COUNT = 3 * HOUR_SLOTS
+MAX_CHANGED_SHARE = 0.15
+"""Fewer references with a new history wait for the next regular fit."""
 BASELINE_SLOT_COUNT = 2 * SLOTS_PER_DAY
 MIN_BASELINE_SLOT_COUNT = 2 * HOUR_SLOTS
 REVISED_SLOT_COUNT = 3
@@ -38,9 +40,9 @@ TREND_SLOT_COUNT = 6 * HOUR_SLOTS
 
 
 class _Fit(NamedTuple):
-    """A baseline of the references `names`."""
+    """A baseline of the references with `mirrors`."""
 
-    names: tuple[str, ...]
+    mirrors: dict[str, Mirror]
     is_instant: BoolArray
     baseline: Baseline
     first_slot: int
@@ -54,6 +56,7 @@ class SlotScorer:
     def __init__(self) -> None:
         self._fit: _Fit | None = None
         self._inputs: object = None
+        self._histories: set[tuple[Mirror, int]] = set()
         self._fitted_end = 0
         self._scored: tuple[int, dict[str, SlotScore]] | None = None
         self.marks: Series | None = None
@@ -74,15 +77,26 @@ class SlotScorer:
         counts, slots = publication.counts, publication.counts.slots
         if slots is None:
             return None
-        mirrors = {name: each for name, each in mirrors.items() if each.slots}
-        histories = [(name, each, each.history_serial) for name, each in mirrors.items()]
-        inputs = histories, counts.recount_serial, incidents[2::2], fault and fault.first_day
-        if inputs != self._inputs or abs(slots.end - self._fitted_end) >= REFIT_SLOT_COUNT:
+        mirrors = {name: each for name, each in mirrors.items() if each.slots.end}
+        histories = {(each, each.history_serial) for each in mirrors.values()}
+        inputs = (
+            counts.recount_serial,
+            incidents.faulty_slots,
+            incidents.accepted,
+            fault and fault.first_day,
+        )
+        if (
+            inputs != self._inputs
+            or len(histories - self._histories) > MAX_CHANGED_SHARE * len(histories)
+            or abs(slots.end - self._fitted_end) >= REFIT_SLOT_COUNT
+            or (self._fit is None and histories != self._histories)
+        ):
+            self._histories = histories
             self._fit = self._fit_slots(publication, mirrors, incidents, days, fault)
             self._inputs, self._fitted_end, self._scored = inputs, slots.end, None
         if (fit := self._fit) is None or counts.late_share is None:
             return None
-        mirrors, model = {name: mirrors[name] for name in fit.names}, fit.baseline.model
+        mirrors, model = fit.mirrors, fit.baseline.model
         if self._scored and self._scored[0] == _find_comparable_end(
             slots.end, mirrors, model.mean_sizes
         ):
@@ -117,7 +131,7 @@ class SlotScorer:
         return self._scored
 
     def iter_disagreements(
-        self, publication: Publication, mirrors: Mapping[str, Mirror], first_slot: int | None
+        self, publication: Publication, first_slot: int | None
     ) -> Iterator[Disagreement]:
         """Yield the pairs that differ in the hours since `first_slot`, or in the last one."""
         if (fit := self._fit) and (slots := publication.counts.slots):
@@ -125,10 +139,9 @@ class SlotScorer:
                 min(first_slot or slots.end, slots.end - HOUR_SLOTS), slots.end - 3 * SLOTS_PER_DAY
             )
             start -= start % HOUR_SLOTS
-            mirrors = {name: mirrors[name] for name in fit.names}
-            pairs = collect_pairs(publication, mirrors, fit.is_instant, start, slots.end)
+            pairs = collect_pairs(publication, fit.mirrors, fit.is_instant, start, slots.end)
             scaled = scale_pairs(pairs, fit.baseline.model)
-            yield from iter_hourly_disagreements(fit.names, pairs, scaled, start)
+            yield from iter_hourly_disagreements([*fit.mirrors], pairs, scaled, start)
 
     def _mark_slots(self, result: Comparison, end: int) -> None:
         """Mark the slots of `result`, which end at `end`. Older marks stay, to save traffic."""
@@ -158,10 +171,7 @@ class SlotScorer:
             return None
         has_channel = has_instant_rows(slots.values.sum(axis=0))
         is_instant = np.array(
-            [
-                has_channel and each.slots is not None and has_instant_rows(each.slots.values)
-                for each in mirrors.values()
-            ]
+            [has_channel and has_instant_rows(each.slots.values) for each in mirrors.values()]
         )
         numbers = np.arange(slots.end - SLOT_COUNT, slots.end)
         pairs = collect_pairs(publication, mirrors, is_instant, slots.end - SLOT_COUNT, slots.end)
@@ -185,7 +195,12 @@ class SlotScorer:
                 < min([each.start for each in incidents.faulty_slots[-1:]], default=0)
                 - MIN_BASELINE_SLOT_COUNT
             )
-            if previous and is_earlier and not accepted and set(previous.names) <= mirrors.keys():
+            if (
+                previous
+                and is_earlier
+                and not accepted
+                and all(each.offset is not None for each in previous.mirrors.values())
+            ):
                 return previous
             if not days.sums:
                 return None
@@ -204,7 +219,7 @@ class SlotScorer:
         is_posting = (publication.slot_marks[:, indices] & IRREGULAR[:, None]).astype(np.bool_)
         if (baseline := fit_baseline(pairs, is_posting)) is None:
             return None
-        return _Fit(tuple(mirrors), is_instant, baseline, int(numbers[indices[0]]), corrections)
+        return _Fit(mirrors, is_instant, baseline, int(numbers[indices[0]]), corrections)
 
 
 def _find_comparable_end(
@@ -214,9 +229,7 @@ def _find_comparable_end(
 
     The references count by the square root of their `sizes`. Return None if all are far behind.
     """
-    ends = np.array(
-        [each.slots.end - (each.offset or 0) for each in mirrors.values() if each.slots]
-    )
+    ends = np.array([each.slots.end - (each.offset or 0) for each in mirrors.values()])
     ends = np.minimum(ends, own_end)
     if ends.max() < own_end - SLOTS_PER_DAY:
         return None

@@ -65,6 +65,12 @@ async def discard_totals(context: ApiContext, request: Request) -> Response:
     return Response(status=204)
 
 
+@ROUTES.add_route("GET", "/v1/totals", "operator")
+async def list_no_totals(context: ApiContext, request: Request) -> Response:
+    """The `verify` of release 0.3 asks for them, until the operator's machine is upgraded."""
+    return create_json_response([])
+
+
 @ROUTES.add_route("PUT", _SEGMENT_PATH, "replica")
 async def put_segment(context: ApiContext, request: Request) -> Response:
     return await receive_file(context, request, context.replica.store.disk.write_segment)

@@ -112,8 +112,7 @@ class Detector:
         for source in SOURCES:
             if source in evidence:
                 for interval in bank.count_intervals(source, evidence[source]):
-                    known_version = entry["base_version"] if source in ROW_SOURCES else version - 1
-                    if known_version < bank.accepted_version:
+                    if entry["base_version"] < bank.accepted_version:
                         interval = interval | {"scores": {}}
                     if source in ROW_SOURCES:
                         bank.scored_version = version
