@@ -22,6 +22,7 @@ def test_commands_take_a_consortium_from_init_to_restore(tmp_path):
     assert status["head"]["origin"] == "restore"
     assert 1000 * started_at < status["head"]["version"] < 1000 * time.time()
     assert [(bank["client_id"], bank["revoked"]) for bank in status["clients"]] == [
-        ("alpine", True)
+        ("alpine", True),
+        ("baltic", False),
     ]
     assert "Traceback" not in "".join(log.read_text() for log in tmp_path.glob("*.log"))
