@@ -25,6 +25,8 @@ def parse_options() -> argparse.Namespace:
     add("--interval", type=float, help="seconds between rounds; 12 + banks / 1000 + spread")
     add("--spread", type=float, default=0.0, help="seconds over which the updates arrive")
     add("--straggler-share", type=float, default=0.02, help="these train for 10 s, not 1 s")
+    add("--unlabelled-share", type=float, default=0.5, help="of the small banks")
+    add("--no-mailbox", action="store_true", help="omit the reconciliation traffic")
     add("--model-kib", type=int, default=100, help="in float32; updates are float16")
     add("--no-faults", action="store_true", help="omit the failover and the restart")
     add("--flood", action="store_true", help="add a bank that floods the replicas")
@@ -48,6 +50,8 @@ def create_workload(options: argparse.Namespace) -> Workload:
         work_seconds=1.0,
         spread_seconds=options.spread,
         straggler_share=options.straggler_share,
+        unlabelled_share=options.unlabelled_share,
+        has_mailbox_traffic=not options.no_mailbox,
         has_faults=not options.no_faults,
         has_flooding_client=options.flood,
     )

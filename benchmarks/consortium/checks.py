@@ -6,7 +6,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from benchmarks.consortium.trace import Trace
-from benchmarks.consortium.workload import Workload, check_step, format_client_id, get_update_scale
+from benchmarks.consortium.workload import Workload, check_step, format_client_id
 from fedspectra.protocol.manifest import Manifest
 
 
@@ -27,7 +27,7 @@ def check_versions(
         scale = sum(
             each.weight
             * each.clip_factor
-            * get_update_scale(indices[each.client_id], each.base_version)
+            * workload.get_update_scale(indices[each.client_id], each.base_version)
             for each in entries
         )
         check_step(models[version] - models[version - 1], pattern, scale, version)

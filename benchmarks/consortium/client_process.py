@@ -1,6 +1,7 @@
 """A group of banks without training: `client_process DIRECTORY INDEX...`."""
 
 import asyncio
+import contextlib
 import functools
 import gc
 import sys
@@ -12,13 +13,18 @@ import numpy as np
 import uvloop
 
 from benchmarks.consortium.trace import TraceWriter
-from benchmarks.consortium.workload import Workload, format_client_id, get_update_scale
+from benchmarks.consortium.workload import Workload, format_client_id
 from fedspectra.client.participant import Participant
+from fedspectra.protocol.errors import UnavailableError
+from fedspectra.protocol.mailbox import Item, MailboxCursor, MailboxRequest
 from fedspectra.protocol.model import ValidationMetrics
 from fedspectra.protocol.signature import ScoreReport
 from fedspectra.protocol.update import ModelVersion, Update
 from fedspectra.protocol.wire import Receipt
 from fedspectra.transport import Upload
+
+_METRICS = ValidationMetrics(auprc=0.5, loss=0.1)
+_ENVELOPE_BYTES = 100
 
 
 class RecordingParticipant(Participant):
@@ -28,12 +34,28 @@ class RecordingParticipant(Participant):
         client_id = format_client_id(index)
         super().__init__(directory / "banks" / client_id, directory / "state" / client_id)
         self._index, self._trace = index, trace
+        self._cursor = MailboxCursor()
+
+    async def exchange_items(self, recipients: list[int]) -> None:
+        """Read the mailbox and post to `recipients`, as reconciliation does. Check each item."""
+        items = [
+            Item(format_client_id(each), _create_envelope(self.client_id)) for each in recipients
+        ]
+        for batch in ([], items) if items else ([],):
+            with contextlib.suppress(UnavailableError):
+                reply = await self.post_to_mailbox(MailboxRequest(cursor=self._cursor, items=batch))
+                assert all(each.content == _create_envelope(each.bank) for each in reply.items)
+                self._cursor = reply.cursor
 
     async def _send_update(self, body: bytes, upload: Upload) -> Receipt:
         receipt = await super()._send_update(body, upload)
         assert receipt.update_digest == upload.digest
         self._trace.record_event("receipt", receipt.round, self._index, upload.digest)
         return receipt
+
+
+def _create_envelope(sender: str) -> bytes:
+    return sender.encode().ljust(_ENVELOPE_BYTES)
 
 
 class BankGroup:
@@ -52,15 +74,24 @@ class BankGroup:
         """Take part in every round, once all banks have loaded their kits at `barrier`."""
         reports = self._reports[index % len(self._reports)]
 
+        workload, is_unlabelled = self._workload, self._workload.is_unlabelled(index)
+
         async def produce_update(base: ModelVersion) -> Update:
             self._trace.record_event("start", base.version, index)
-            await asyncio.sleep(self._workload.get_work_seconds(index))
+            training = asyncio.sleep(workload.get_work_seconds(index))
+            if workload.has_mailbox_traffic:
+                recipients = workload.list_recipients(index, base.version)
+                await asyncio.gather(training, participant.exchange_items(recipients))
+                await participant.exchange_items([])
+            else:
+                await training
             report = reports[min(base.version, len(reports) - 1)]
             return Update(
                 graph_version=report.graph_version,
-                delta={"values": self._get_delta(get_update_scale(index, base.version))},
+                delta={"values": self._get_delta(workload.get_update_scale(index, base.version))},
                 report=report,
-                validation=ValidationMetrics(auprc=0.5, loss=0.1),
+                validation=ValidationMetrics() if is_unlabelled else _METRICS,
+                has_no_training_data=is_unlabelled,
             )
 
         participant = RecordingParticipant(self._directory, index, self._trace)

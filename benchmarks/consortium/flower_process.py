@@ -21,7 +21,6 @@ from benchmarks.consortium.workload import (
     Workload,
     check_step,
     get_account_count,
-    get_update_scale,
 )
 
 
@@ -60,7 +59,9 @@ class PatternClient(flwr.client.NumPyClient):
     def fit(self, parameters, config):
         for kind in ("download", "start"):
             self.trace.record_event(kind, config["version"], self.index)
-        delta = self.pattern * np.float32(get_update_scale(self.index, config["version"]))
+        delta = self.pattern * np.float32(
+            self.workload.get_update_scale(self.index, config["version"])
+        )
         return [delta], get_account_count(self.index), {}
 
 
@@ -73,7 +74,7 @@ def run_server(workload: Workload, directory: Path, address: str) -> None:
     indices, pattern = range(workload.client_count), workload.create_pattern()
     for version in range(1, len(strategy.models)):
         scale = np.average(
-            [get_update_scale(index, version - 1) for index in indices],
+            [workload.get_update_scale(index, version - 1) for index in indices],
             weights=[get_account_count(index) for index in indices],
         )
         check_step(strategy.models[version] - strategy.models[version - 1], pattern, scale, version)

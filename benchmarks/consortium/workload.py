@@ -25,6 +25,9 @@ class Workload:
     spread_seconds: float = 0.0
     """Each client sleeps for up to this much longer. 0 gives a burst."""
     straggler_share: float = 0.0
+    unlabelled_share: float = 0.0
+    """Of the small banks. Their updates are zero."""
+    has_mailbox_traffic: bool = False
     has_faults: bool = False
     """Two more rounds follow: one loses the aggregator, and all replicas restart in the other."""
     has_flooding_client: bool = False
@@ -45,8 +48,24 @@ class Workload:
         return (integers / 64).astype(np.float32)
 
     def is_straggler(self, client_index: int) -> bool:
-        share = self.straggler_share
-        return int((client_index + 1) * share) > int(client_index * share)
+        return _is_in_share(client_index, self.straggler_share)
+
+    def is_unlabelled(self, client_index: int) -> bool:
+        is_small = client_index >= LARGE_BANK_COUNT
+        return is_small and _is_in_share(client_index // 7, self.unlabelled_share)
+
+    def get_update_scale(self, client_index: int, base_version: int) -> float:
+        """Return the multiple of the pattern, which varies with the client and the round."""
+        phase = (client_index * 0.754878 + base_version * 0.569840) % 1
+        return 0.0 if self.is_unlabelled(client_index) else (1 + int(31 * phase)) / 16
+
+    def list_recipients(self, client_index: int, base_version: int) -> list[int]:
+        """Return the banks to which one posts an envelope. A small bank posts in 1 of 12 rounds."""
+        count = 160 if client_index < LARGE_BANK_COUNT else 24
+        if client_index >= LARGE_BANK_COUNT and (client_index + base_version) % 12:
+            return []
+        large_count = min(self.client_count, LARGE_BANK_COUNT)
+        return [(client_index + 1 + offset) % large_count for offset in range(count)]
 
     def get_work_seconds(self, client_index: int) -> float:
         slowdown = STRAGGLER_SLOWDOWN if self.is_straggler(client_index) else 1
@@ -70,9 +89,8 @@ def get_account_count(client_index: int) -> int:
     return int(1e6 * 40**exponent if client_index < LARGE_BANK_COUNT else 500 * 100**exponent)
 
 
-def get_update_scale(client_index: int, base_version: int) -> float:
-    """Return the multiple of the pattern, which varies with the client and the round."""
-    return (1 + int(31 * ((client_index * 0.754878 + base_version * 0.569840) % 1))) / 16
+def _is_in_share(index: int, share: float) -> bool:
+    return int((index + 1) * share) > int(index * share)
 
 
 def check_step(step: np.ndarray, pattern: np.ndarray, expected_scale: float, version: int) -> None:
