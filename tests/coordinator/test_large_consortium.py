@@ -49,4 +49,4 @@ async def test_advised_timeout_grows_with_the_number_of_banks(tmp_path, monkeypa
     async with run_cluster(tmp_path, dict.fromkeys("abcd", 1)) as cluster:
         await cluster.run_round(0, *"abcd")
         response = await cluster.request("a", "GET", "/v1/versions/latest/header")
-    assert read_inactivity_timeout(response.headers) == 4 * INACTIVITY_TIMEOUT
+    assert read_inactivity_timeout(response.headers) == 2 * INACTIVITY_TIMEOUT

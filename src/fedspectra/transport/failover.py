@@ -97,7 +97,8 @@ class Transport:
             )
         self.last_contact_at: float | None = None
         """Unix time of the latest reply of any replica."""
-        self._advised_timeout = INACTIVITY_TIMEOUT
+        self.advised_timeout = INACTIVITY_TIMEOUT
+        """The replicas' latest advice, in seconds. It grows with their load."""
         self._probe: asyncio.Task[None] | None = None
         self._discovery: asyncio.Task[None] | None = None
 
@@ -199,7 +200,7 @@ class Transport:
         failures: dict[str, str],
         is_update: bool,
     ) -> Response:
-        inactivity_timeout, backoff = self._advised_timeout, _MIN_BACKOFF
+        inactivity_timeout, backoff = self.advised_timeout, _MIN_BACKOFF
         started_at = warned_at = time.monotonic()
         failure_count = timeout_count = 0
         while True:
@@ -214,8 +215,8 @@ class Transport:
                 self.last_contact_at = time.time()
                 advised_timeout = read_inactivity_timeout(response.headers)
                 # A replica that is starting does not know the consortium's size yet.
-                if response.status < 500 or advised_timeout > self._advised_timeout:
-                    self._advised_timeout = advised_timeout
+                if response.status < 500 or advised_timeout > self.advised_timeout:
+                    self.advised_timeout = advised_timeout
                 inactivity_timeout = max(inactivity_timeout, advised_timeout)
                 sequence = int(response.headers.get(CONFIGURATION_HEADER, 0))
                 if sequence != self.configuration.current.sequence:

@@ -23,9 +23,9 @@ _IDLE_PERIOD = 1.0
 _TIMEOUT_ROUND_TRIP_COUNT = 3
 _TIMEOUT_SHARE = 0.2
 """The banks' timeout grows by this share of the time for which a link is saturated."""
-_BANKS_PER_TIMEOUT = 2000
-"""In a larger consortium the timeout grows in proportion, so that the rate of interim replies
-stays constant, and the replica can serve a burst of all its banks within it."""
+_BANKS_PER_TIMEOUT = 400
+"""In a larger consortium the timeout grows with the square root, to 6.25 s at 10,000 banks. That
+bounds the rate of interim replies, and leaves a replica time for a burst of all its banks."""
 
 
 class LoadMonitor:
@@ -77,7 +77,7 @@ class LoadMonitor:
         margin = _TIMEOUT_SHARE * self.get_saturated_time()
         if self.saturation.duration:
             margin += _TIMEOUT_ROUND_TRIP_COUNT * self.estimate_round_trip()
-        scale = max(self.bank_count / _BANKS_PER_TIMEOUT, 1.0)
+        scale = max(math.sqrt(self.bank_count / _BANKS_PER_TIMEOUT), 1.0)
         return min(scale * INACTIVITY_TIMEOUT + margin, MAX_INACTIVITY_TIMEOUT)
 
     def estimate_round_trip(self) -> float:
