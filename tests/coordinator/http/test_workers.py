@@ -16,6 +16,7 @@ from fedspectra.coordinator.http.listener import PEER_PROTOCOL
 from fedspectra.coordinator.http.messages import Response
 from fedspectra.coordinator.http.server import serve_requests
 from fedspectra.pki.tls import create_client_context, create_server_context
+from fedspectra.protocol import wire
 from fedspectra.protocol.model import ModelSpec
 from fedspectra.protocol.policy import Policy
 from fedspectra.protocol.tensors import decode_tensors
@@ -125,8 +126,14 @@ async def test_replica_serves_connections_itself_while_no_worker_starts(tmp_path
         assert b"200 OK" in await reader.read()
 
 
-async def test_round_through_workers_refuses_bad_updates_and_sums_the_others(tmp_path, monkeypatch):
+@pytest.mark.parametrize("padding", [0, 20_000])
+async def test_round_through_workers_refuses_bad_updates_and_sums_the_others(
+    tmp_path, monkeypatch, padding
+):
     monkeypatch.setattr(worker_pool, "BANKS_PER_WORKER", 3)
+    # A worker passes a body on without validating it if that is small.
+    encode_update = wire.encode_update
+    monkeypatch.setattr(wire, "encode_update", lambda *each: encode_update(*each) + padding * b" ")
     async with run_cluster(tmp_path, dict.fromkeys("abc", 1)) as cluster:
         await wait_until(list_workers)
         with pytest.raises(RejectedError, match="non-finite values"):

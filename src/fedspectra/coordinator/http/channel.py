@@ -10,13 +10,16 @@ from typing import Any
 
 _LENGTH_PREFIX = struct.Struct("<Q")
 _READ_BUFFER_BYTES = 1 << 20
+_MAX_FRAME_LENGTH = 128
+"""A commit ends thousands of polls in one iteration, and a worker can begin with the first."""
 
 
 class Kind(IntEnum):
     """The kind of a message. Each member's docstring names the sender and the payload."""
 
     REQUEST = 0
-    """Worker: the fields of a `RequestHead`, with lists of pairs for its mappings."""
+    """Worker: the fields of a `RequestHead`, with lists of pairs for its mappings, and the result
+    of `LocalConnection.take_small_body`."""
     BODY = 1
     """Worker: the result of `Connection.receive_body`, or its `UnavailableError`."""
     DISCONNECT = 2
@@ -55,6 +58,8 @@ class Channel:
         if not self._unsent:
             asyncio.get_running_loop().call_soon(self._write_frame)
         self._unsent.append((kind, request_id, payload))
+        if len(self._unsent) == _MAX_FRAME_LENGTH:
+            self._write_frame()
 
     async def receive_messages(self) -> AsyncIterator[ChannelMessage]:
         """Yield the messages in order, until the other process has ended."""
@@ -79,5 +84,5 @@ class Channel:
         except Exception:
             self.close()  # The worker then exits, so that no request waits for a lost message.
             raise
-        if not self._writer.is_closing():
+        if messages and not self._writer.is_closing():
             self._writer.writelines([_LENGTH_PREFIX.pack(len(frame)), frame])

@@ -36,6 +36,7 @@ _UPLOAD_GRACE_PERIOD = 10.0
 _MIN_UPLOAD_BYTES_PER_SECOND = 32 << 10
 _UPLOAD_INACTIVITY_TIMEOUT = 10.0
 """A connection that was dropped without a reset holds its share of the memory for this long."""
+_SMALL_BODY_BYTES = 16 << 10
 _INLINE_PARSING_BYTES = 128 << 10
 """Below this size, handing the work to a thread costs more than doing it."""
 
@@ -98,6 +99,11 @@ class LocalConnection:
         )
         self._content = request.content
         self._transport = request.transport
+
+    def take_small_body(self) -> bytes | None:
+        """Return the body if it is small and has arrived, in place of `receive_body`."""
+        is_ready = self.head.content_length <= _SMALL_BODY_BYTES and self._content.is_eof()
+        return self._content.read_nowait() if is_ready else None
 
     async def receive_body(self, parse: BodyParser[Any] | None) -> list[bytes]:
         if self.head.headers.get("Expect", "").lower() == "100-continue":

@@ -33,9 +33,6 @@ from fedspectra.protocol.errors import UnavailableError
 from fedspectra.protocol.wire import RELEASE
 from fedspectra.system.event_loop import run_event_loop
 
-_NICENESS = 5
-"""In a burst, etcd's heartbeats and the replica's own event loop get a core first."""
-
 
 class _Forwarder(logging.handlers.QueueHandler):
     """Passes requests and log records to the replica, and carries out its replies."""
@@ -58,7 +55,9 @@ class _Forwarder(logging.handlers.QueueHandler):
         query = [*head.query.items()]
         headers = [(str(name), value) for name, value in head.headers.items()]
         fields = head.identity, head.method, head.path, query, headers, head.content_length
-        self._channel.send_message(Kind.REQUEST, request_id, fields)
+        self._channel.send_message(
+            Kind.REQUEST, request_id, (*fields, connection.take_small_body())
+        )
         try:
             return await response
         except asyncio.CancelledError:
@@ -136,6 +135,5 @@ if __name__ == "__main__":
         sys.exit(f"release {RELEASE} was installed over the running replica. Restart the replica.")
     # Ctrl-C reaches the whole process group, and the replica then ends this process.
     signal.signal(signal.SIGINT, signal.SIG_IGN)
-    os.nice(_NICENESS)
     sockets = (socket.socket(fileno=int(each)) for each in sys.argv[3:])
     run_event_loop(serve_connections(Path(sys.argv[2]), *sockets))

@@ -134,10 +134,12 @@ class _WorkerConnection:
     task: asyncio.Task[None]
     body: asyncio.Future[list[bytes] | ParsedBody | Exception]
 
-    def __init__(self, channel: Channel, request_id: int) -> None:
-        self._channel, self._request_id = channel, request_id
+    def __init__(self, channel: Channel, request_id: int, small_body: bytes | None) -> None:
+        self._channel, self._request_id, self._small_body = channel, request_id, small_body
 
     async def receive_body(self, parse: BodyParser[Any] | None) -> list[bytes] | ParsedBody:
+        if self._small_body is not None:
+            return [self._small_body]
         self.body = asyncio.get_running_loop().create_future()
         self._channel.send_message(Kind.READ, self._request_id, parse)
         if isinstance(result := await self.body, Exception):
@@ -162,9 +164,9 @@ async def _answer_requests(channel: Channel, handle_request: RequestHandler) -> 
         channel.send_message(Kind.RESPONSE, request_id, response)
 
     def start_request(request_id: int, fields: Any) -> None:
-        identity, method, path, query, headers, length = fields
+        identity, method, path, query, headers, length, small_body = fields
         head = RequestHead(identity, method, path, MultiDict(query), CIMultiDict(headers), length)
-        new = connections[request_id] = _WorkerConnection(channel, request_id)
+        new = connections[request_id] = _WorkerConnection(channel, request_id, small_body)
         new.task = asyncio.create_task(answer_request(request_id, Request(head, new)))
 
     try:
