@@ -28,6 +28,8 @@ from fedspectra.protocol.policy import MAX_POLICY_INTEGER, Policy
 logger = logging.getLogger(__name__)
 
 _RECOVERY_CONCURRENCY = 12
+_MAX_ADDED_COUNT = 2000
+"""Updates per request to the weighting process, so that the largest ones fit its timeout."""
 
 
 class DamagedSegmentError(StorageError):
@@ -124,10 +126,12 @@ class Aggregator:
             key: each for key in bases if (each := await self._references.read_reference(key))
         }
         self._sent_bases |= bases
-        if updates and (damaged_segments := await self.process.add_updates(updates, references)):
-            await self._recover_segments(state, damaged_segments)
-            if damaged_segments := await self.process.add_updates(updates, {}):
-                raise DamagedSegmentError(f"segment {min(damaged_segments)} is damaged again")
+        for index in range(0, len(updates), _MAX_ADDED_COUNT):
+            group = updates[index : index + _MAX_ADDED_COUNT]
+            if damaged_segments := await self.process.add_updates(group):
+                await self._recover_segments(state, damaged_segments)
+                if damaged_segments := await self.process.add_updates(group):
+                    raise DamagedSegmentError(f"segment {min(damaged_segments)} is damaged again")
         self._added_count += len(updates)
         self._started_round = key
 

@@ -3,6 +3,7 @@
 import math
 from dataclasses import dataclass
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
@@ -11,7 +12,7 @@ from fedspectra.coordinator.rounds.records import UntrainedReason
 from fedspectra.coordinator.storage.disk import compute_checksum
 from fedspectra.protocol.base import ClientId, Digest, compute_digest
 from fedspectra.protocol.errors import ProtocolError
-from fedspectra.protocol.limits import MAX_UPDATE_NORM
+from fedspectra.protocol.limits import MAX_METADATA_BYTES, MAX_UPDATE_NORM
 from fedspectra.protocol.model import ValidationMetrics
 from fedspectra.protocol.signature import validate_signature
 from fedspectra.protocol.tensors import TensorLayout, decode_tensors, get_encoded_length
@@ -60,6 +61,7 @@ def validate_update(
         )
     check_graph_version(metadata)
     _check_report(metadata)
+    _check_published_size(metadata)
     norm = compute_norm(values := layout.get_values(body))
     if not norm <= MAX_UPDATE_NORM:
         raise ProtocolError(_describe_bad_values(body, layout, norm))
@@ -114,6 +116,16 @@ def _check_report(metadata: UpdateMetadata) -> None:
         raise ProtocolError(f"validation.auprc is {auprc}; use 0 to 1")
     if loss is not None and not abs(loss) <= MAX_UPDATE_NORM:
         raise ProtocolError(f"validation.loss is {loss}; the limit is {MAX_UPDATE_NORM:g}")
+
+
+def _check_published_size(metadata: UpdateMetadata) -> None:
+    """A manifest spells out omitted defaults and numbers such as 1e6, which can triple a report."""
+    if (byte_count := len(msgspec.json.encode(metadata))) > MAX_METADATA_BYTES:
+        raise RejectedError(
+            "too_large",
+            f"the metadata has {byte_count} bytes as a manifest encodes it; "
+            f"send {MAX_METADATA_BYTES} at most",
+        )
 
 
 def _describe_layout_mismatch(body: bytes, layout: TensorLayout) -> str:
