@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 from collections import defaultdict, deque
 from collections.abc import Callable
 
@@ -44,14 +45,15 @@ class MailboxForwarder:
 
     async def _send_batches(self, host: str, queue: _Queue) -> None:
         while queue:
-            batch, byte_count = [], 0
+            batch, byte_count = list[ForwardedRequest](), 0
             for request, _ in queue:
                 if len(batch) == _MAX_BATCH_LENGTH or byte_count >= MAX_BATCH_BYTES:
                     break
                 batch.append(request)
                 byte_count += len(request[1])
             # After a failure, the later batches would each wait for a timeout too.
-            for content in await self._send_batch(host, batch) or [None] * len(queue):
+            contents = await self._send_batch(host, batch)
+            for content in contents or itertools.repeat(None, len(queue)):
                 if not (reply := queue.popleft()[1]).cancelled():
                     reply.set_result(content)
 

@@ -128,9 +128,9 @@ class Aggregator:
         self._sent_bases |= bases
         for index in range(0, len(updates), _MAX_ADDED_COUNT):
             group = updates[index : index + _MAX_ADDED_COUNT]
-            if damaged_segments := await self.process.add_updates(group):
+            if damaged_segments := await self.process.add_updates(group, references):
                 await self._recover_segments(state, damaged_segments)
-                if damaged_segments := await self.process.add_updates(group):
+                if damaged_segments := await self.process.add_updates(group, references):
                     raise DamagedSegmentError(f"segment {min(damaged_segments)} is damaged again")
         self._added_count += len(updates)
         self._started_round = key
