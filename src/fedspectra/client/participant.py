@@ -34,6 +34,8 @@ logger = logging.getLogger(__name__)
 _FETCH_TIMEOUT = 60.0
 _MIN_POLLED_DELAY = 2.0
 """A shorter wait is not worth a request."""
+_OBSERVATION_TIMEOUT_COUNT = 3
+"""An upload that is not held ends within so many timeouts. A poll beside it costs a handshake."""
 _POLL_GRACE_PERIOD = 3.0
 """By so many seconds, a poll that a busy replica answers late may delay the training."""
 
@@ -285,7 +287,7 @@ class Participant:
         return receipt
 
     async def _observe_versions(self, observe_version: Observer) -> None:
-        await asyncio.sleep(_MIN_POLLED_DELAY)
+        await asyncio.sleep(_OBSERVATION_TIMEOUT_COUNT * self._transport.advised_timeout)
         if not self._has_resumed:  # A long poll could return less than the previous process saw.
             download = await self._versions.download_version(None, timeout=None)
             observe_version(await self._add_average(download))
