@@ -28,7 +28,7 @@ class Chain:
         model_version = ModelVersion(version, None, {"weight": np.float32([version])}, None)
         return SimpleNamespace(known=SimpleNamespace(header=header), model_version=model_version)
 
-    async def download_version(self, version, timeout):
+    async def download_version(self, version, timeout, needs_entry):
         self.requested_versions.append(version)
         if version == self.lost_version:
             raise UnavailableError("no replica answered")

@@ -78,4 +78,5 @@ class VersionAverager:
 
     async def _download_version(self, version: int) -> Download:
         link_seconds = min(_SLOW_LINK_FACTOR * self._versions.download_seconds, _MAX_LINK_SECONDS)
-        return await self._versions.download_version(version, _FETCH_TIMEOUT + link_seconds)
+        timeout = _FETCH_TIMEOUT + link_seconds
+        return await self._versions.download_version(version, timeout, needs_entry=False)

@@ -103,9 +103,15 @@ class VersionClient:
             # The replica has lost a committed version. The proof stops it before it forks.
             await self._send_proof(known, timeout)
 
-    async def download_version(self, version: int | None, timeout: float | None) -> Download:
-        """Return `version`, or the latest version if it is None."""
+    async def download_version(
+        self, version: int | None, timeout: float | None, *, needs_entry: bool = True
+    ) -> Download:
+        """Return `version`, or the latest version if it is None.
+
+        The entry of an earlier version costs the replica a pass over that manifest.
+        """
         path = f"/v1/versions/{'latest' if version is None else version}/bundle"
+        path += "" if needs_entry else "?entry=none"
         while True:
             known, started_at = self.known, time.monotonic()
             response = await self.request("GET", path, timeout=timeout)

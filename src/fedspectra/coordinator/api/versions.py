@@ -95,6 +95,7 @@ async def get_bundle(context: ApiContext, request: Request) -> Response:
     await replica.checkpoints.wait_for_majority(version)
     if not is_latest:
         entry = None
+    if not is_latest and request.query.get("entry") != "none":
         with contextlib.suppress(BlobNotFoundError):  # The model is usable without its manifest.
             entry = await chain.read_entry(version, client_id)
     if entry is None and request.path_parameters["version"] == "next" and "round" in request.query:
