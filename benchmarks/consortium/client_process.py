@@ -88,7 +88,11 @@ class BankGroup:
             report = reports[min(base.version, len(reports) - 1)]
             return Update(
                 graph_version=report.graph_version,
-                delta={"values": self._get_delta(workload.get_update_scale(index, base.version))},
+                delta={
+                    "network.values": self._get_delta(
+                        workload.get_update_scale(index, base.version)
+                    )
+                },
                 report=report,
                 validation=ValidationMetrics() if is_unlabelled else _METRICS,
                 has_no_training_data=is_unlabelled,

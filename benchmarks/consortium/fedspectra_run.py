@@ -63,7 +63,7 @@ def _write_kits(workload: Workload, directory: Path) -> list[str]:
     banks = {format_client_id(n): get_account_count(n) for n in range(workload.client_count)}
     if workload.has_flooding_client:
         banks[FLOODING_CLIENT] = 1
-    parameters = {"values": np.zeros(workload.model_bytes // 4, np.float32)}
+    parameters = {"network.values": np.zeros(workload.model_bytes // 4, np.float32)}
     addresses = allocate_local_addresses(3)
     create_consortium(directory, policy, parameters, addresses, banks)
     return [address.name for address in addresses]
@@ -107,7 +107,7 @@ class _Run:
             manifests, models = [], []
             for version in range(last_version + 1):
                 manifests.append(decode_message(await operator.get_manifest(version), Manifest))
-                models.append(decode_tensors(await operator.get_model(version))["values"])
+                models.append(decode_tensors(await operator.get_model(version))["network.values"])
         check_versions(self._workload, self._trace, manifests, models)
         return result
 

@@ -1,5 +1,6 @@
 import math
 
+import msgspec
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
@@ -7,6 +8,7 @@ from hypothesis import strategies as st
 from fedspectra.detection.encoding import decode_state
 from fedspectra.protocol.signature import MAX_SCORE, SIGNATURE_NAMES
 from fedspectra.weighting import RoundWeigher, create_initial_state, weigh_round
+from fedspectra.weighting.weights import ScoredContribution
 from tests.support.weighting.rounds import (
     PHANTOMS,
     REPLAY,
@@ -69,9 +71,12 @@ def test_result_does_not_depend_on_the_batches_scored_in_advance(batches, accept
     accepted_ids = [consortium.client_ids[index] for index in accepted]
     arguments = consortium.state, consortium.policy, consortium.version
     weigher = RoundWeigher(*arguments)
-    weigher.score_contributions(superseded)
+    weigher.add_scores(weigher.score_contributions(superseded))
     for batch in batches:
-        weigher.score_contributions([contributions[index] for index in batch])
+        content = msgspec.json.encode(
+            weigher.score_contributions([contributions[i] for i in batch])
+        )
+        weigher.add_scores(msgspec.json.decode(content, type=list[ScoredContribution]))
     expected = weigh_round(contributions[:25], *arguments, accepted_ids)
     result = weigher.weigh_contributions(contributions[:25], accepted_ids)
     assert (result.contributors, result.state) == (expected.contributors, expected.state)

@@ -5,7 +5,7 @@ import safetensors.numpy
 
 from fedspectra.detection.feeds import Shifted
 from fedspectra.detection.released_state import convert_released_bank
-from fedspectra.detection.state import STATE_FORMAT_VERSION, DetectorState
+from fedspectra.detection.state import STATE_FORMAT_VERSION, BankState, DetectorState
 from fedspectra.detection.statistics import STATISTICS
 from fedspectra.protocol.base import ClientId
 from fedspectra.protocol.errors import StorageError
@@ -27,7 +27,7 @@ def create_initial_state() -> bytes:
     return encode_state(DetectorState())
 
 
-def encode_state(state: DetectorState) -> bytes:
+def encode_state(state: DetectorState | BankState) -> bytes:
     """Return `state` as JSON."""
     return msgspec.json.encode(state, order="deterministic")
 

@@ -1,18 +1,22 @@
 """From a round's contributions to its published weights."""
 
 import math
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 from dataclasses import dataclass, replace
 from functools import cached_property, partial
+from typing import cast
 
 import msgspec
 
 from fedspectra.detection.detector import Decision, Detector
 from fedspectra.detection.encoding import decode_state, encode_state
 from fedspectra.detection.state import BankState
-from fedspectra.protocol.base import ClientId
+from fedspectra.protocol.base import ClientId, Message
+from fedspectra.protocol.evidence import Cursor
+from fedspectra.protocol.incident import Incident
 from fedspectra.protocol.manifest import Contribution, Contributor
 from fedspectra.protocol.policy import Policy
+from fedspectra.protocol.signature import Diagnosis
 from fedspectra.weighting.fedsdr import decide_by_degree_laplacian
 from fedspectra.weighting.limits import compute_clip_bound, compute_sizes
 
@@ -30,10 +34,31 @@ class RoundWeights:
         return self.compute_state()
 
 
+class EncodedDecision(Message, frozen=True, array_like=True):
+    """A `Decision` that another process can pass on. Decoding its record could change its bytes."""
+
+    suspicion: float
+    trust: float
+    diagnosis: Diagnosis | None
+    cursors: dict[str, Cursor]
+    incidents: tuple[Incident, ...]
+    record: msgspec.Raw
+    """`Decision.bank` as the detector state has it."""
+
+    @classmethod
+    def from_decision(cls, decision: Decision) -> "EncodedDecision":
+        bank = decision.bank
+        fields = decision.suspicion, decision.trust, decision.diagnosis
+        return cls(*fields, bank.cursors, bank.incidents, msgspec.Raw(encode_state(bank)))
+
+
+ScoredContribution = tuple[Contribution, EncodedDecision | None]
+
+
 class RoundWeigher:
     """`weigh_round` in steps, so that most of the work can precede the end of the round.
 
-    The constructor does all that depends only on the parent. `score_contributions` only fills a
+    The constructor does all that depends only on the parent. `add_scores` only fills a
     cache: the result of `weigh_contributions` does not depend on earlier calls.
     """
 
@@ -47,19 +72,25 @@ class RoundWeigher:
         self._parent_state, self._has_revocations = parent_state, bool(revoked_clients)
         self._settings = policy.weighting
         self._version = parent_version + 1
-        self._decisions: dict[ClientId, tuple[Contribution, Decision]] = {}
+        self._decisions: dict[ClientId, ScoredContribution] = {}
         self._parent = decode_state(parent_state).revoke_banks(revoked_clients, self._version)
         self._detector: Detector | None = None
         if self._settings.aggregation == "fidelity":
             self._detector = Detector(self._parent, self._settings, self._version)
 
-    def score_contributions(self, contributions: Sequence[Contribution]) -> None:
+    def score_contributions(
+        self, contributions: Sequence[Contribution]
+    ) -> list[ScoredContribution]:
         """Run the detector on some of the round's contributions, at most one per client."""
         # Without a bank in the parent, the contributors are compared with each other.
-        if self._detector and self._detector.parent.banks and contributions:
-            decisions = self._detector.decide_contributions(contributions)
-            for contribution, decision in zip(contributions, decisions, strict=True):
-                self._decisions[contribution.client_id] = contribution, decision
+        if not (self._detector and self._detector.parent.banks and contributions):
+            return [(each, None) for each in contributions]
+        decisions = self._detector.decide_contributions(contributions)
+        return [*zip(contributions, map(EncodedDecision.from_decision, decisions), strict=True)]
+
+    def add_scores(self, scores: Iterable[ScoredContribution]) -> None:
+        """Keep a result of `score_contributions`, which a copy of this object may have computed."""
+        self._decisions |= {each[0].client_id: each for each in scores}
 
     def weigh_contributions(
         self,
@@ -76,9 +107,9 @@ class RoundWeigher:
         discounts = clip_factors = [1.0] * count
         compute_state: Callable[[], bytes] = partial(bytes, self._parent_state)
         if (detector := self._detector) is None:
-            decisions = [Decision(0.0, 1.0)] * count
+            baseline = [Decision(0.0, 1.0)] * count
             if self._settings.aggregation == "fedsdr":
-                decisions, sizes = decide_by_degree_laplacian(contributions), [1] * count
+                baseline, sizes = decide_by_degree_laplacian(contributions), [1] * count
             # The detector is suspended, but the operator's changes are in this version only.
             state = self._parent
             if accepted_baselines or self._has_revocations:
@@ -88,13 +119,15 @@ class RoundWeigher:
             # A bank keeps its baselines and its uncounted evidence by its incidents and cursors.
             records = state.revoked_banks | state.banks
             decisions = [
-                replace(decision, bank=records.get(each.client_id, decision.bank))
-                for each, decision in zip(contributions, decisions, strict=True)
+                EncodedDecision.from_decision(
+                    replace(decision, bank=records.get(each.client_id, decision.bank))
+                )
+                for each, decision in zip(contributions, baseline, strict=True)
             ]
         else:
             decisions = self._complete_decisions(contributions, detector, accepted_baselines)
             banks = {
-                each.client_id: decision.bank
+                each.client_id: decision.record
                 for each, decision in zip(contributions, decisions, strict=True)
             }
             compute_state = partial(_compute_state, detector, banks, accepted_baselines)
@@ -103,7 +136,7 @@ class RoundWeigher:
                 *absent_account_counts,
             ]
             sizes = compute_sizes(account_counts, self._settings.max_size_share)
-            norms = [bank.update_norm for bank in (detector.parent.banks or banks).values()]
+            norms = [each.update_norm for each in detector.parent.banks.values() or contributions]
             bound = compute_clip_bound(norms, self._settings.clip_multiple)
             clip_factors = [
                 bound / each.update_norm if each.update_norm > bound else 1.0
@@ -125,8 +158,8 @@ class RoundWeigher:
                 staleness_discount=discounts[index],
                 clip_factor=clip_factors[index],
                 weight=products[index] / total,
-                cursors=decision.bank.cursors,
-                incidents=decision.bank.incidents,
+                cursors=decision.cursors,
+                incidents=decision.incidents,
             )
             for index, decision in enumerate(decisions)
         )
@@ -137,18 +170,20 @@ class RoundWeigher:
         contributions: Sequence[Contribution],
         detector: Detector,
         accepted_baselines: Collection[ClientId],
-    ) -> list[Decision]:
+    ) -> list[EncodedDecision]:
         """Return the decisions on `contributions`, computing only those that the cache lacks."""
         decisions = {
             each.client_id: cached[1]
             for each in contributions
             if (cached := self._decisions.get(each.client_id))
+            and cached[1]
             and cached[0] == each
             and each.client_id not in accepted_baselines
         }
         if unscored := [each for each in contributions if each.client_id not in decisions]:
             new_decisions = detector.decide_contributions(unscored, accepted_baselines)
-            decisions.update(zip((each.client_id for each in unscored), new_decisions, strict=True))
+            for each, decision in zip(unscored, new_decisions, strict=True):
+                decisions[each.client_id] = EncodedDecision.from_decision(decision)
         return [decisions[each.client_id] for each in contributions]
 
 
@@ -170,6 +205,9 @@ def weigh_round(
 
 
 def _compute_state(
-    detector: Detector, banks: dict[ClientId, BankState], accepted_baselines: Collection[ClientId]
+    detector: Detector,
+    records: dict[ClientId, msgspec.Raw],
+    accepted_baselines: Collection[ClientId],
 ) -> bytes:
+    banks = cast(dict[ClientId, BankState], records)  # `advance_state` only moves them.
     return encode_state(detector.advance_state(banks, accepted_baselines))

@@ -23,7 +23,8 @@ def test_report_that_a_manifest_would_expand_past_the_limit_is_refused():
         return encode_update("bank", 0).replace(b'"snapshot":', evidence % scores + b'"snapshot":')
 
     validate_update(create_body(1000), layout, "bank", "")
-    assert len(body := create_body(2000)) < MAX_METADATA_BYTES
+    body = create_body(2000)
+    assert len(body) < MAX_METADATA_BYTES
     with pytest.raises(RejectedError, match="as a manifest encodes it"):
         validate_update(body, layout, "bank", "")
 

@@ -7,6 +7,7 @@ file and holds only a cache, so the replica may replace it at any time.
 
 import contextlib
 import gc
+import os
 import signal
 import sys
 from pathlib import Path
@@ -22,12 +23,18 @@ from fedspectra.protocol.manifest import Contribution
 from fedspectra.protocol.model import Direction
 from fedspectra.protocol.tensors import get_encoded_length
 from fedspectra.protocol.wire import RELEASE, UpdateMetadata, decode_update_suffix, format_update_id
+from fedspectra.system.forks import map_in_forks
 from fedspectra.system.path_interning import disable_path_interning
 from fedspectra.weighting import RoundWeigher, RoundWeights
 from fedspectra.weighting.direction import DirectionMeter, DirectionReference
+from fedspectra.weighting.weights import ScoredContribution
 
 _COLLECTION_THRESHOLD = 5_000_000
 """Above the objects of a round, so that the cycle collector runs between rounds."""
+_MIN_FORKED_COUNT = 250
+"""So many updates take several times as long to score as a fork does."""
+_MAX_PROCESS_COUNT = min(len(os.sched_getaffinity(0)), 4)
+_SCORES_DECODER = msgspec.json.Decoder(tuple[list[ScoredContribution], set[str]])
 
 
 class _Round:
@@ -48,6 +55,17 @@ class _Round:
         self, updates: list[messages.PendingUpdate], references: dict[int, DirectionReference]
     ) -> set[str]:
         self._meters |= {version: DirectionMeter(each) for version, each in references.items()}
+        count = max(min(len(updates) // _MIN_FORKED_COUNT, _MAX_PROCESS_COUNT), 1)
+        shares, damaged_segments = [updates[start::count] for start in range(count)], set()
+        for content in map_in_forks(self._score_updates, shares):
+            scores, segments = _SCORES_DECODER.decode(content)
+            self._contributions |= {each.client_id: each for each, _ in scores}
+            self._weigher.add_scores(scores)
+            damaged_segments |= segments
+        return damaged_segments
+
+    def _score_updates(self, updates: list[messages.PendingUpdate]) -> bytes:
+        """Return the scores of `updates` or else their damaged segments, for `_SCORES_DECODER`."""
         contributions, damaged_segments = [], set()
         reader = SegmentReader(self._segment_directory, (update.segment for update in updates))
         with contextlib.closing(reader):
@@ -59,10 +77,8 @@ class _Round:
                     contributions.append(_create_contribution(update, metadata, direction))
                 else:
                     damaged_segments.add(update.segment)
-        if not damaged_segments:
-            self._contributions |= {each.client_id: each for each in contributions}
-            self._weigher.score_contributions(contributions)
-        return damaged_segments
+        scores = [] if damaged_segments else self._weigher.score_contributions(contributions)
+        return msgspec.json.encode((scores, damaged_segments))
 
     def weigh_updates(self, seal: Seal) -> dict[ClientId, float]:
         # An account count can have changed since its update was added.

@@ -64,7 +64,7 @@ class WeightingProcess:
     async def add_updates(
         self, updates: list[messages.PendingUpdate], references: dict[int, DirectionReference]
     ) -> set[str]:
-        """Read and score `updates`, or add none and return the missing or damaged segments."""
+        """Read and score `updates`, or return the missing or damaged segments among them."""
         return await self._send_request(messages.AddUpdates(updates, references), set[str])
 
     async def weigh_updates(self, seal: Seal) -> dict[ClientId, float]:
@@ -120,7 +120,7 @@ class WeightingProcess:
     async def _start_process(self) -> Process:
         return await asyncio.create_subprocess_exec(
             *self._command,
-            env=os.environ | _MALLOC_SETTINGS,
+            env=os.environ | _MALLOC_SETTINGS | {"OPENBLAS_NUM_THREADS": "1"},  # It forks.
             stdin=PIPE,
             stdout=PIPE,
             stderr=PIPE,
