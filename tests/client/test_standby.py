@@ -191,3 +191,5 @@ def test_clients_that_number_their_snapshots_differently_agree_on_them(tmp_path,
     assert (imported.snapshot, imported.incidents[0].first_snapshot) == (2, 1)
     assert imported.graph_version == graphs[1].version
     assert names[1].import_entry(replace(entry, snapshot_id="other"), graphs[1]).snapshot == 0
+    repeated = replace(updates[0].report, snapshot_id="the same rows, exported again")
+    assert names[0].export_report(repeated, graphs[0]).snapshot_id != reports[0].snapshot_id

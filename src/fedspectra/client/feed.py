@@ -29,6 +29,7 @@ class FeedObserver:
             delivery.arrived_at
             for part in snapshot.transfer_parts
             if part.stop > max(part.start, snapshot.new_row_start)
+            and not snapshot.is_compaction
             and (delivery := deliveries.get(part.name))
         )
         arrived_at = max(filter(None, times), default=None)

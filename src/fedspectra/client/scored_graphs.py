@@ -321,7 +321,7 @@ class ScoredGraphs:
             graph = self.current.graph
             if 0 < snapshot.new_row_start < (1 - APPENDED_SHARE / 2) * graph.snapshot_row_count:
                 self._counted_window = None  # The removed rows may have had its fault.
-            if 0 < snapshot.new_row_start == snapshot.transfer_count:
+            if snapshot.is_compaction or 0 < snapshot.new_row_start == snapshot.transfer_count:
                 has_removed_rows = snapshot.transfer_count < graph.snapshot_row_count
             else:
                 # The repair of a full export can build on that of the export before.

@@ -356,6 +356,8 @@ class GraphStore:
                 snapshot=record.layout.snapshot + 1 if record else 1,
                 new_row_start=count_rows([p for p in ingested.transfers if p.key in kept_names]),
             )
+        if record and plan.has_only_compacted_transfers():
+            layout = replace(layout, is_compaction=layout.sum_rows() == record.layout.sum_rows())
         if self._saves_order:
             if not change["transfers"].is_empty:
                 save_part_order(self._order_directory, ingested.transfers)

@@ -64,6 +64,7 @@ class Graph:
         self.snapshot_id = layout.compute_version()
         self.snapshot = layout.snapshot
         """The snapshot's sequence number, from 1."""
+        self.is_compaction = layout.is_compaction
         self.new_row_start = layout.new_row_start
         """The first row that this snapshot appended. 0 for a full window."""
         self.columns = tuple(name for name in ALL_COLUMNS if name in storage.columns)

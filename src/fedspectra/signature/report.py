@@ -30,8 +30,9 @@ def create_snapshot_report(
             counted in a round. Until the next ones are due, an append leaves them out.
         has_removed_rows: Whether `snapshot` adds no row, and lacks some of the snapshot before.
     """
-    new_row_count = snapshot.transfer_count - snapshot.new_row_start
-    if not snapshot.new_row_start:
+    old_row_count = snapshot.transfer_count if snapshot.is_compaction else snapshot.new_row_start
+    new_row_count = snapshot.transfer_count - old_row_count
+    if not old_row_count:
         is_export = previous is None or not has_only_grown(previous, snapshot)
     else:
         is_export = (
@@ -55,10 +56,10 @@ def create_snapshot_report(
             is_export=is_export,
         ),
     )
-    if earlier is None or not snapshot.new_row_start:
+    if earlier is None or not old_row_count:
         return report
     if not new_row_count:
-        # Neither a change of accounts or labels nor a stream's expiry counts as a new window.
+        # No change of accounts or labels, compaction or expiry of a stream is a new window.
         is_new_window = is_export and has_removed_rows
         snapshot_id = snapshot.snapshot_id if is_new_window else earlier.snapshot_id
         return replace(report, snapshot_id=snapshot_id, evidence=earlier.evidence)

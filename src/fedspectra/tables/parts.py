@@ -50,6 +50,8 @@ class Part(msgspec.Struct, frozen=True, cache_hash=True):
     is_rewrite: bool = False
     """Whether the source's log shows that the part may have copies of earlier rows."""
     projection: Projection | None = None
+    is_compaction: bool = False
+    """Whether the log says that it has only such copies."""
 
     @property
     def is_remote(self) -> bool:

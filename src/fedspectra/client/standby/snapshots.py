@@ -13,7 +13,6 @@ from fedspectra.graph.version import Graph
 from fedspectra.pki.keys import derive_secret
 from fedspectra.protocol.manifest import Contributor
 from fedspectra.protocol.signature import ScoreReport
-from fedspectra.signature.stream.changes import list_parts
 
 STANDBY_OFFSET = 1_000_000_000
 _MAX_ID_COUNT = 64
@@ -27,6 +26,7 @@ class SnapshotNames:
         self._offset = STANDBY_OFFSET * is_standby
         self.is_shared = is_standby
         """Whether the bank may have two clients. Otherwise a report keeps its names."""
+        self._last_shared_id: str | None = None
         self._shared_ids: dict[str, str] = {}
         """By the id of each recently reported snapshot."""
 
@@ -35,7 +35,11 @@ class SnapshotNames:
         if not self.is_shared:
             return report
         ids = self._shared_ids = dict([*self._shared_ids.items()][-_MAX_ID_COUNT:])
-        ids[report.snapshot_id] = self._compute_shared_id(graph)
+        if report.snapshot_id not in ids:
+            # An export that repeats the previous one is a new window, and a fault.
+            shared_id = self._compute_shared_id(graph)
+            is_repeated, self._last_shared_id = shared_id == self._last_shared_id, shared_id
+            ids[report.snapshot_id] = report.snapshot_id if is_repeated else shared_id
         evidence = {
             source: replace(
                 each,
@@ -95,5 +99,5 @@ class SnapshotNames:
         )
 
     def _compute_shared_id(self, graph: Graph) -> str:
-        digests = sorted(part.digest for part in list_parts(graph))
-        return hmac.new(self._secret, repr(digests).encode(), "sha256").hexdigest()[:32]
+        content = repr(graph.storage.layout.sum_rows()).encode()
+        return hmac.new(self._secret, content, "sha256").hexdigest()[:32]

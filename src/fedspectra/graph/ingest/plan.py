@@ -86,6 +86,12 @@ class IngestPlan:
         """Return whether `table` has a file that is neither stored nor invalid."""
         return bool(self._compare_table(table).added_files)
 
+    def has_only_compacted_transfers(self) -> bool:
+        """Return whether there are new files of transfers, and compactions have written all."""
+        stored_keys = {part.key for part in self.stored.transfers}
+        new_parts = (part for part in self.parts["transfers"] if part.key not in stored_keys)
+        return {part.is_compaction for part in new_parts} == {True}
+
     def has_deleted_files(self) -> bool:
         """Return whether a file was deleted or moved after this plan had listed it."""
         return not all(part.exists() for parts in self.parts.values() for part in parts)

@@ -134,11 +134,17 @@ class SnapshotLayout(msgspec.Struct, frozen=True):
     reader_version: int = 1
     correction_count: int = 0
     """The snapshots since the latest full read that have replaced transfers."""
+    is_compaction: bool = False
+    """A table's log has only moved the transfers of the previous snapshot into other files."""
 
     def get_orders(self) -> dict[str, OrderLayout]:
         """Return the `order` of each table that has one."""
         pairs = (("accounts", self.accounts), ("labels", self.labels))
         return {name: table.order for name, table in pairs if table and table.order}
+
+    def sum_rows(self) -> tuple[int, int]:
+        """Return the number of the transfers, and a hash of them that ignores their order."""
+        return self.transfers.row_count, sum(part.rows.hash_sum for part in self.parts) % 2**64
 
     def compute_version(self, overlay_content: Iterable[memoryview] = ()) -> str:
         """Return the id of this snapshot with the given overlay, or with none."""

@@ -36,9 +36,18 @@ class _DataFile(NamedTuple):
     projection: Projection | None
 
 
+class _Origin(NamedTuple):
+    """The fields of a `Part` that depend on the commit that added it."""
+
+    sequence: int
+    is_rewrite: bool = False
+    is_compaction: bool = False
+
+
 class _FileAction(msgspec.Struct, rename="camel"):
     path: str
     modification_time: int = 0
+    data_change: bool = True
 
 
 class _Action(msgspec.Struct):
@@ -67,9 +76,8 @@ def list_delta_parts(
         name = file.path if is_absolute else f"{directory.name}/{file.path.removeprefix(subpath)}"
         if (part := directory.describe_file(name, file.size)).size < 0:
             part = RefusedPart(part.name, file.size, part.revision, message=_MISSING_FILE)
-        sequence, is_rewrite = commits.get(file.path, (file.logged_at, False))
-        columns = partition + file.columns[depth:]
-        part = replace(part, partition=columns, sequence=sequence, is_rewrite=is_rewrite)
+        origin = commits.get(file.path, _Origin(file.logged_at))
+        part = replace(part, partition=partition + file.columns[depth:], **origin._asdict())
         parts.append(part.with_projection(file.projection))
     return parts
 
@@ -135,26 +143,27 @@ def _read_deleted_rows(table: Any) -> dict[str, bytes]:
 
 
 @lru_cache(maxsize=8)
-def _read_commits(log_files: frozenset[Part]) -> dict[str, tuple[int, bool]]:
-    """Return `Part.sequence` and `Part.is_rewrite` of each path that one of `log_files` adds."""
+def _read_commits(log_files: frozenset[Part]) -> dict[str, _Origin]:
+    """Return the origin of each path that one of `log_files` adds."""
     commits = sorted(
         (p for p in log_files if _COMMIT_NAME.fullmatch(p.relative_name)), key=attrgetter("name")
     )
-    positions: dict[str, tuple[int, bool]] = {}
+    positions: dict[str, _Origin] = {}
     sequence = 0
     with ThreadPoolExecutor(_REQUEST_THREAD_COUNT) as pool:
         map_commits = pool.map if commits and commits[0].is_remote else map
         for added, is_rewrite in map_commits(_read_commit, commits):
             # Unlike the version, the logged time of a file outlasts the cleanup of its commit.
-            sequence = max([sequence + 1, *added.values()])
-            for path in added:  # A deletion vector adds a file again, which keeps its first commit.
-                positions.setdefault(path, (sequence, is_rewrite))
+            sequence = max([sequence + 1, *(each.modification_time for each in added.values())])
+            # A deletion vector adds a file again, which keeps its first commit.
+            for path, action in added.items():
+                positions.setdefault(path, _Origin(sequence, is_rewrite, not action.data_change))
     return positions
 
 
 @lru_cache(maxsize=1 << 16)
-def _read_commit(commit: Part) -> tuple[dict[str, int], bool]:
-    """Return the time of each file that `commit` adds, and whether it removes any.
+def _read_commit(commit: Part) -> tuple[dict[str, _FileAction], bool]:
+    """Return the files that `commit` adds by their paths, and whether it removes any.
 
     DELETE, UPDATE, MERGE and OPTIMIZE remove files in the commit that adds their replacements.
     """
@@ -162,9 +171,7 @@ def _read_commit(commit: Part) -> tuple[dict[str, int], bool]:
         actions = msgspec.json.Decoder(_Action).decode_lines(commit.open().read())
     except msgspec.DecodeError as error:
         raise InputError(f"{commit.name}: invalid Delta log ({error}). Copy it again.") from error
-    added = {
-        _decode_path(each.add.path): each.add.modification_time for each in actions if each.add
-    }
+    added = {_decode_path(each.add.path): each.add for each in actions if each.add}
     return added, any(action.remove for action in actions)
 
 

@@ -62,21 +62,23 @@ class IcebergSource:
         defaults = {
             f.field_id: str(f.initial_default) for f in fields if f.initial_default is not None
         }
-        append_ids = {
-            snapshot.snapshot_id
+        operations = {
+            snapshot.snapshot_id: snapshot.summary.operation
             for snapshot in table.snapshots()
-            if snapshot.summary is not None and snapshot.summary.operation == Operation.APPEND
+            if snapshot.summary is not None
         }
         parts = []
         for file in files:
             # Only an imported file can lack the columns of its partition.
             values = defaults | file.partition_values if is_mapped_by_name else defaults
+            operation = None if file.snapshot_id is None else operations.get(file.snapshot_id)
             part = replace(
                 self._describe_file(file),
                 partition=tuple((field.name, values.get(field.field_id)) for field in fields),
                 relative_name=file.path.rpartition("/")[2],
                 sequence=file.sequence,
-                is_rewrite=file.snapshot_id not in append_ids,
+                is_rewrite=operation != Operation.APPEND,
+                is_compaction=operation == Operation.REPLACE,
             )
             parts.append(part.with_projection(projection))
         return Listing(parts)
