@@ -14,6 +14,7 @@ import uvloop
 
 from benchmarks.consortium.trace import TraceWriter
 from benchmarks.consortium.workload import Workload, format_client_id
+from benchmarks.reconciliation.traffic import ITEM_BYTES, MailboxTraffic
 from fedspectra.client.participant import Participant
 from fedspectra.protocol.errors import UnavailableError
 from fedspectra.protocol.mailbox import Item, MailboxCursor, MailboxRequest
@@ -24,7 +25,6 @@ from fedspectra.protocol.wire import Receipt
 from fedspectra.transport import Upload
 
 _METRICS = ValidationMetrics(auprc=0.5, loss=0.1)
-_ENVELOPE_BYTES = 100
 
 
 class RecordingParticipant(Participant):
@@ -36,16 +36,19 @@ class RecordingParticipant(Participant):
         self._index, self._trace = index, trace
         self._cursor = MailboxCursor()
 
-    async def exchange_items(self, recipients: list[int]) -> None:
-        """Read the mailbox and post to `recipients`, as reconciliation does. Check each item."""
-        items = [
-            Item(format_client_id(each), _create_envelope(self.client_id)) for each in recipients
-        ]
+    async def exchange_items(self, recipients: list[int]) -> bool:
+        """Read the mailbox and post to `recipients`, as reconciliation does. Check each item.
+
+        Return whether anything was sent or received, in which case a bank reads once more.
+        """
+        content, is_active = _create_envelope(self.client_id), bool(recipients)
+        items = [Item(format_client_id(each), content) for each in recipients]
         for batch in ([], items) if items else ([],):
             with contextlib.suppress(UnavailableError):
                 reply = await self.post_to_mailbox(MailboxRequest(cursor=self._cursor, items=batch))
                 assert all(each.content == _create_envelope(each.bank) for each in reply.items)
-                self._cursor = reply.cursor
+                self._cursor, is_active = reply.cursor, is_active or reply.items or reply.members
+        return bool(is_active)
 
     async def _send_update(self, body: bytes, upload: Upload) -> Receipt:
         receipt = await super()._send_update(body, upload)
@@ -55,7 +58,7 @@ class RecordingParticipant(Participant):
 
 
 def _create_envelope(sender: str) -> bytes:
-    return sender.encode().ljust(_ENVELOPE_BYTES)
+    return sender.encode().ljust(ITEM_BYTES)
 
 
 class BankGroup:
@@ -67,6 +70,8 @@ class BankGroup:
         pattern = self._workload.create_pattern()
         self._get_delta = functools.cache(lambda scale: (scale * pattern).astype(np.float16))
         self._trace = TraceWriter(directory, name)
+        has_traffic = self._workload.has_mailbox_traffic
+        self._traffic = MailboxTraffic(self._workload.client_count) if has_traffic else None
         content = (directory / "reports.json").read_bytes()
         self._reports = msgspec.json.decode(content, type=list[list[ScoreReport]])
 
@@ -79,10 +84,13 @@ class BankGroup:
         async def produce_update(base: ModelVersion) -> Update:
             self._trace.record_event("start", base.version, index)
             training = asyncio.sleep(workload.get_work_seconds(index))
-            if workload.has_mailbox_traffic:
-                recipients = workload.list_recipients(index, base.version)
-                await asyncio.gather(training, participant.exchange_items(recipients))
-                await participant.exchange_items([])
+            if self._traffic:
+                recipients = self._traffic.list_recipients(index, base.version)
+                _, is_active = await asyncio.gather(
+                    training, participant.exchange_items(recipients)
+                )
+                if is_active:
+                    await participant.exchange_items([])
             else:
                 await training
             report = reports[min(base.version, len(reports) - 1)]

@@ -59,14 +59,6 @@ class Workload:
         phase = (client_index * 0.754878 + base_version * 0.569840) % 1
         return 0.0 if self.is_unlabelled(client_index) else (1 + int(31 * phase)) / 16
 
-    def list_recipients(self, client_index: int, base_version: int) -> list[int]:
-        """Return the banks to which one posts an envelope. A small bank posts in 1 of 12 rounds."""
-        count = 160 if client_index < LARGE_BANK_COUNT else 24
-        if client_index >= LARGE_BANK_COUNT and (client_index + base_version) % 12:
-            return []
-        large_count = min(self.client_count, LARGE_BANK_COUNT)
-        return [(client_index + 1 + offset) % large_count for offset in range(count)]
-
     def get_work_seconds(self, client_index: int) -> float:
         slowdown = STRAGGLER_SLOWDOWN if self.is_straggler(client_index) else 1
         return self.work_seconds * slowdown + self.spread_seconds * (client_index * 0.414214 % 1)
