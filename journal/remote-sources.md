@@ -63,5 +63,10 @@ The guess that `iter_transfers` waits for downloads was wrong on loopback, so th
 Spooling 160,000 Kafka records took 1.76, 0.95 and 0.77 s. A consumer that only fetched their bytes took 0.17, 0.19 and 0.39 s.
 
 ## Compactions
-Only reasoned: the ingest could keep the stored parts that a compaction replaces. But `PartReader` reads text ids from a
+The detector read no row of a compaction as new, but the report counted the whole table as another full export, and dropped the undated
+appends that had not counted yet. A snapshot is now marked as a compaction if the log says so of every new file (`dataChange = false`, or
+Iceberg's `replace`) and an order-independent hash of the rows is unchanged. The hash alone would hide a stale export, and the log alone
+an append that was compacted before the client saw it. The Iceberg case is untested, because PyIceberg cannot write such a snapshot.
+
+The files are still read. Only reasoned: the ingest could keep the stored parts that a compaction replaces. But `PartReader` reads text ids from a
 stored part's file, which VACUUM deletes. The store must instead rename those rows' parts, and a compaction can reorder rows.

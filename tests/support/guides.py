@@ -8,6 +8,9 @@ import subprocess
 import sys
 from pathlib import Path
 
+from fedspectra.client.config import load_client_config
+from fedspectra.graph.store import GraphStore
+
 DOCS_DIRECTORY = Path(__file__).parents[2] / "docs"
 
 
@@ -38,3 +41,14 @@ def run_shell_script(script, directory):
         log.read_text() for log in (output_path, *directory.glob("*.log"))
     ]
     return output_path.read_text()
+
+
+def ingest_documented_source(scheme, directory, replacements):
+    """Return the graph from the example of `scheme` in sources.md, after `replacements`."""
+    blocks = read_code_blocks("sources.md", "toml").split("[input]")
+    (text,) = (block for block in blocks if f'"{scheme}://' in block)
+    for old, new in replacements.items():
+        assert old in text
+        text = text.replace(old, new)
+    (path := directory / "documented.toml").write_text(f"[input]{text}")
+    return GraphStore(directory / "documented").ingest(load_client_config(path).source)

@@ -15,6 +15,7 @@ from fedspectra.graph.store import GraphStore
 from fedspectra.protocol.errors import InputError
 from fedspectra.tables import list_location, list_parts, parse_url
 from fedspectra.tables.sources import kafka, spool
+from tests.support.guides import ingest_documented_source
 from tests.support.tables.servers import find_free_ports
 
 
@@ -173,3 +174,9 @@ def test_erased_account_leaves_the_spool_and_is_not_read_again(bank, monkeypatch
     assert bank.read_amounts() == [*range(8)]
     graph = bank.ingest_tables()
     assert (graph.transfer_count, graph.labels[2]) == (8, -1)
+
+
+def test_documented_example(bank, tmp_path):
+    bank.send_amounts([5, 6])
+    graph = ingest_documented_source("kafka", tmp_path, {"broker1:9092,broker2:9092": bank.address})
+    assert (graph.account_count, graph.transfer_count) == (3, 2)

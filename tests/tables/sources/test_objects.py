@@ -17,6 +17,7 @@ from fedspectra.graph.store import GraphStore
 from fedspectra.protocol.errors import InputError
 from fedspectra.tables import list_location, list_parts, parse_url
 from fedspectra.tables.sources import objects
+from tests.support.guides import ingest_documented_source
 from tests.support.tables.servers import find_free_ports, find_program, run_server
 
 
@@ -231,3 +232,22 @@ def test_compaction_of_a_delta_table_reads_no_row_again(server, tmp_path):
     DeltaTable(url, storage_options=options).optimize.compact()
     graph = bank.ingest()
     assert graph is None or graph.new_row_start == graph.transfer_count
+
+
+def test_documented_example_of_s3(server, tmp_path):
+    (bank := Bank(server, tmp_path)).write_object("transfers/1.csv", "src,dst\n1,2\n")
+    graph = ingest_documented_source("s3", tmp_path, {"s3://bank": f"s3://{bank.prefix}"})
+    assert (graph.account_count, graph.transfer_count) == (2, 1)
+
+
+def test_documented_example_of_iceberg(tmp_path, create_iceberg_table):
+    replacements, tables = (
+        {},
+        {"accounts": {"account_id": [1, 2]}, "payments": {"src": 1, "dst": 2}},
+    )
+    for name, columns in tables.items():
+        table, url = create_iceberg_table(name, rows := pl.DataFrame(columns))
+        table.append(rows.to_arrow())
+        replacements[f"lake/fraud.{name}"] = url.remainder
+    graph = ingest_documented_source("iceberg", tmp_path, replacements)
+    assert (graph.account_count, graph.transfer_count) == (2, 1)

@@ -13,6 +13,7 @@ from fedspectra.graph.store import GraphStore
 from fedspectra.protocol.errors import InputError
 from fedspectra.tables import list_parts, parse_url
 from fedspectra.tables.sources import postgresql_table, spool
+from tests.support.guides import ingest_documented_source
 from tests.support.tables.servers import create_postgresql
 
 
@@ -186,3 +187,13 @@ def test_error_has_no_password(database, password):
         list_parts(parse_url(f"{url}?table=payments", database.directory))
     assert "zzy" not in str(error.value)
     assert error.value.__suppress_context__
+
+
+def test_documented_example(database, tmp_path):
+    database.execute(
+        f"{INSERT}; CREATE TABLE accounts AS SELECT generate_series(1, 3) AS account_id; "
+        "CREATE SCHEMA fraud; CREATE VIEW fraud.recent_payments AS SELECT * FROM payments"
+    )
+    replacements = {"postgresql://reader@db/core": database.url}
+    graph = ingest_documented_source("postgresql", tmp_path, replacements)
+    assert (graph.account_count, graph.transfer_count) == (3, 1)
