@@ -6,14 +6,14 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedspectra.matching.history import ALL_ROWS, DAY_COUNT, UNMATCHED_ROWS, PairHistory
-from fedspectra.matching.ledger import CREDIT, OWN
+from fedspectra.matching.ledger import ACCOUNTS, CREDIT, HOLDERS, OWN
 from fedspectra.matching.parameters import Parameters
 
 _REFERENCE_SHARE, _MIN_REFERENCE_COUNT = 0.3, 3
 _MIN_PEER_COUNT, _MIN_LASTING_PEER_COUNT = 5, 8
 _MAX_PAIR_ROWS = 7000
 """A pair with more rows in the history has no greater weight."""
-_MIN_DAY_ROWS = 5
+_MIN_DAY_ROWS, _MIN_EXPECTED_ROWS = 5, 20
 _MIN_EARLIER_DAYS = 2
 _MAX_VOLUME_CHANGE = 0.25
 """Two days are comparable if the logarithms of their numbers of rows differ by at most this."""
@@ -21,10 +21,10 @@ _MIN_DIRECTION_SHARE = 0.7
 """A loss in one direction must exceed this. Fees, payrolls and debits in flight explain less."""
 
 
-def find_history_fault(
-    pairs: Sequence[PairHistory], holder: int, is_accepted: bool, parameters: Parameters
+def find_history_faults(
+    pairs: Sequence[PairHistory], is_accepted: bool, parameters: Parameters
 ) -> NDArray[np.float64]:
-    """Return the rate of a fault in the rows of `holder` by [age in days, direction], or zeros.
+    """Return the rate of a fault by [holder, age in days, direction], or zeros.
 
     A fault lasts until the latest day, and shows with all peers. A fee, a payroll or a payment in
     flight affects one direction only, so a fault must show in both, unless it is nearly total.
@@ -32,6 +32,18 @@ def find_history_fault(
     Args:
         is_accepted: Whether an operator has accepted a difference, so that only a rise is a fault.
     """
+    rates = np.array([_search_pairs(pairs, i, is_accepted, parameters) for i in HOLDERS])
+    # References hide a wrong account or amount, which leaves rows of both holders unmatched.
+    by_accounts = [each for each in pairs if each.key_kind == ACCOUNTS]
+    if rates.any() or len(by_accounts) == len(pairs):
+        return rates
+    altered = np.array([_search_pairs(by_accounts, i, is_accepted, parameters) for i in HOLDERS])
+    return altered if altered.any(axis=(1, 2)).all() else rates
+
+
+def _search_pairs(
+    pairs: Sequence[PairHistory], holder: int, is_accepted: bool, parameters: Parameters
+) -> NDArray[np.float64]:
     rates = np.zeros((DAY_COUNT, 2))
     if len(pairs) < _MIN_PEER_COUNT:
         return rates
@@ -57,6 +69,7 @@ def find_history_fault(
         if (
             lowest.min() > lasting_rate
             and medians.max() < parameters.direction_ratio * medians.min()
+            and not _has_agreeing_peer(pairs, holder, medians.min())
         ):
             return rates + float(medians.min())
         if holder != OWN and lowest.max() > _MIN_DIRECTION_SHARE:
@@ -82,6 +95,16 @@ def find_history_fault(
             rises = (shares[:index] - shares[earlier].min(axis=0))[:, is_faulty].min(axis=1)
             rates[days[:index]] = np.outer(rises.clip(0), is_faulty)
     return rates
+
+
+def _has_agreeing_peer(pairs: Sequence[PairHistory], holder: int, rate: float) -> bool:
+    """Return whether a pair has far fewer unmatched rows than a lasting fault of `rate` leaves.
+
+    After a merger, most of a bank's counterparties can route its accounts to an outdated code.
+    """
+    counts = np.array([each.counts[:, :, holder].sum(axis=(0, 3)) for each in pairs])
+    expected, unmatched = rate * counts[:, ALL_ROWS, CREDIT], counts[:, UNMATCHED_ROWS, CREDIT]
+    return bool(np.any((expected >= _MIN_EXPECTED_ROWS) & (unmatched < expected / 4)))
 
 
 def _sum_references(

@@ -19,7 +19,7 @@ from fedspectra.matching.evidence import (
     sum_evidence,
 )
 from fedspectra.matching.history import NO_ROWS, ROWS_PER_SLOT, KnownFaults, PairHistory
-from fedspectra.matching.history_faults import find_history_fault
+from fedspectra.matching.history_faults import find_history_faults
 from fedspectra.matching.ledger import (
     CREDIT,
     DEBIT,
@@ -97,26 +97,28 @@ class Matcher:
         if slot > self._batch_slot + _BATCH_SLOT_COUNT:
             self._batch_slot, self._batch = slot, {}
         self._batch |= {peer: each._replace(unmatched_rows=NO_ROWS) for peer, each in pairs.items()}
-        rates = np.array([self._search_batch(holder, known) for holder in HOLDERS])
+        rates = self._search_batch(known)
         for peer, pair in self._batch.items():
             self._counts[peer] = sum_healthy_counts(pair.counts, rates)
             self._usual_credits[peer] = pair.counts[:, ROWS_PER_SLOT, PEER, CREDIT, 0].sum()
         self._baseline = compute_baseline(self._counts, self._parameters)
 
-    def _search_batch(self, holder: int, known: KnownFaults) -> NDArray[np.float64]:
-        """Return the rates of `find_history_fault` in the latest histories, and record a fault."""
+    def _search_batch(self, known: KnownFaults) -> NDArray[np.float64]:
+        """Return `find_history_faults` of the latest histories, and record those faults."""
         pairs = [each for each in self._batch.values() if each.key_kind is not None]
         if 2 * len(pairs) <= np.count_nonzero(self._counts.any(axis=(1, 2, 3, 4))):
             pairs = []  # A few renewed pairs do not represent the counterparties.
-        rates = find_history_fault(pairs, holder, known.is_accepted, self._parameters)
-        if not rates.any():
-            return rates + known.lasting_rates.get(holder, 0.0)
-        day_count = int(np.flatnonzero(rates.any(axis=1))[-1]) + 1
-        direction = CREDIT if rates[:, CREDIT].any() else DEBIT
-        rate = float(np.median(rates[: max(day_count - 1, 1), direction]))
-        onset = self._batch_slot - SLOTS_PER_DAY * day_count
-        self._known_faults[holder] = _KnownFault(direction, rate, self._batch_slot, onset)
-        return rates
+        all_rates = find_history_faults(pairs, known.is_accepted, self._parameters)
+        for holder, rates in enumerate(all_rates):
+            if not rates.any():
+                rates += known.lasting_rates.get(holder, 0.0)
+                continue
+            day_count = int(np.flatnonzero(rates.any(axis=1))[-1]) + 1
+            direction = CREDIT if rates[:, CREDIT].any() else DEBIT
+            rate = float(np.median(rates[: max(day_count - 1, 1), direction]))
+            onset = self._batch_slot - SLOTS_PER_DAY * day_count
+            self._known_faults[holder] = _KnownFault(direction, rate, self._batch_slot, onset)
+        return all_rates
 
     def add_rows(self, slot: int, rows: Records, statuses: dict[int, Status]) -> None:
         """Advance to `slot`, with the ROW records and the peers' `statuses` that have arrived.
