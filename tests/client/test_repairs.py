@@ -1,5 +1,6 @@
 import dataclasses
 
+import numpy as np
 import polars as pl
 import pytest
 from msgspec.structs import replace
@@ -7,6 +8,7 @@ from msgspec.structs import replace
 from fedspectra.client import repairs
 from fedspectra.client.scored_graphs import ScoredGraphs
 from fedspectra.graph.overlay import AppliedOverlay
+from fedspectra.graph.transfers import RowsInParts
 from fedspectra.protocol.model import ValidationMetrics
 from fedspectra.protocol.signature import validate_signature
 from fedspectra.protocol.update import Update
@@ -40,6 +42,28 @@ def test_each_ingest_publishes_its_rows_already_repaired(files, graphs):
     assert graphs.current.report.graph_version == graphs.current.graph.version
     assert graphs.current.report.repaired_scores["unrepaired_share"] < 1
     validate_signature(graphs.current.report.repaired_scores)
+
+
+def test_unmatched_rows_stay_hidden_through_expiries_and_fits_until_they_prove_altered(
+    files, graphs
+):
+    parts = graphs.current.graph.transfer_parts
+    found = RowsInParts(parts, np.arange(parts[1].start, parts[1].start + 30, dtype=np.uint32))
+    files.append_part()
+    (files.source.transfers / "0.parquet").unlink()
+    files.ingest_into(graphs)
+
+    def read_report(*arguments):
+        report = pl.read_parquet(files.update_repair(graphs, *arguments).report_path)
+        assert len(report.filter(action="hidden")) == len(graphs.current.graph.overlay.removed_rows)
+        return report.filter(pl.col("reason") != "repeated_id").select("action", "part_row").rows()
+
+    assert read_report(DUPLICATE_DIAGNOSIS, found) == [("hidden", row) for row in range(1, 31)]
+    files.append_part()
+    files.ingest_into(graphs)
+    assert read_report() == [("hidden", row) for row in range(1, 31)]
+    altered = replace(DUPLICATE_DIAGNOSIS, evidence={"unrecorded_rows": 6.0})
+    assert read_report(altered, found) == [("kept", row) for row in range(1, 31)]
 
 
 def test_repair_covers_the_rows_that_arrive_while_it_is_fitted(files, graphs, monkeypatch):

@@ -39,7 +39,7 @@ def hash_last_part(consortium, key, peer_code="BANKB"):
     graph = consortium.series["banka"].get_snapshot(20)
     code_peers = np.array([0 if code.upper() == peer_code else -1 for code in graph.bank_codes])
     requests = {0: Request(key, 0, (ACCOUNTS,))}
-    groups, _ = RowSampler(2).sample_export(graph, code_peers, requests, graph.new_row_start, 1)
+    groups, _, _ = RowSampler(2).sample_export(graph, code_peers, requests, graph.new_row_start, 1)
     return collect_hashes(groups[0])
 
 

@@ -6,6 +6,7 @@ import polars as pl
 import pytest
 
 from benchmarks.matching.network import START_TIME, create_bank_key
+from benchmarks.matching.replay import SnapshotSeries
 from fedspectra.coordinator.mailbox import Mailbox
 from fedspectra.detection.incidents import accept_open_incident
 from fedspectra.graph.transfers import TransferPart
@@ -194,3 +195,26 @@ def test_full_exports_send_no_history():
 def test_large_loss_is_flagged_in_its_second_round():
     consortium = Consortium({"banka": drop_rows(0.4, 30, 50)}, create_payments(6, 600, 35))
     assert_only_incident(consortium.run_steps(35), 31, None, max_delay=0)
+
+
+@pytest.mark.parametrize("has_expiries", [False, True])
+def test_extra_rows_are_the_phantoms_and_neither_of_two_copies(has_expiries):
+    def add_rows(rows):
+        phantoms = rows.filter(IS_FAULTY).with_columns(pl.col("amount") + 10**4)
+        return pl.concat([rows, phantoms, rows.filter(select_faulty(0.1, 30, 50, seed=1))])
+
+    consortium = Consortium({"banka": add_rows}).run_steps(40)
+    series = consortium.series["banka"]
+    is_phantom = series.get_snapshot(45).get_column("amount") > 10**4
+    if has_expiries:
+        count = series.parts[10].start
+        rows = consortium.rows["banka"][count:]
+        expired = SnapshotSeries(pl.Series(range(5000)), rows, [len(rows)])
+        expired.parts = tuple(
+            each._replace(start=max(each.start - count, 0), stop=max(each.stop - count, 0))
+            for each in series.parts
+        )
+        consortium.series["banka"], is_phantom = expired, is_phantom[count:]
+    found = consortium.run_steps(45).network.sessions["banka"].matching.extra_rows
+    assert is_phantom[found.rows].all()
+    assert len(found.rows) > 0.9 * is_phantom[: found.parts[-1].stop].sum()

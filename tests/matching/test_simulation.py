@@ -37,6 +37,12 @@ def test_simulate_flags_rows_that_only_matching_can_see(tmp_path, output, start_
     assert set(flagged["bank_id"]) == {"banka"}
     steps = flagged["snapshot"].cast(int)
     assert 12 <= steps.min() <= 17 and 20 <= steps.max() < STEP_COUNT
+    report = pl.read_parquet(output / "repairs" / "banka.parquet")
+    assert report.select("action", "reason").unique().rows() == [("kept", "altered")]
+    is_faulty = payments.filter(
+        (pl.col("src_bank") == "banka") | (pl.col("dst_bank") == "banka")
+    ).select(select_faulty(0.4, 12, 20))[:, 0]
+    assert is_faulty.gather(report["row"]).all() and len(report) > 0.7 * is_faulty.sum()
 
 
 def test_matching_needs_consent_in_the_configuration(tmp_path):

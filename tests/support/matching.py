@@ -53,12 +53,13 @@ class Consortium:
         payments = create_payments() if payments is None else payments
         bank_ids = sorted(payments["src_bank"].unique())
         self.network, self.step, self.series = MatchingNetwork(member_ids or bank_ids), 0, {}
+        self.rows = {}
         for index, bank_id in enumerate(bank_ids):
             rows = payments.filter(
                 (pl.col("src_bank") == bank_id) | (pl.col("dst_bank") == bank_id)
             )
             rows = (changes or {}).get(bank_id, lambda rows: rows)(rows)
-            rows = rows.sort("step", maintain_order=True)
+            rows = self.rows[bank_id] = rows.sort("step", maintain_order=True)
             stops = rows["step"].to_numpy().searchsorted(range(payments["step"].max() + 1), "right")
             accounts = pl.Series(index * 10**6 + np.arange(5000))
             self.series[bank_id] = SnapshotSeries(accounts, rows, stops.tolist())

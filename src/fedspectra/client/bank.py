@@ -339,7 +339,8 @@ class Client:
 
     def _start_repair(self, model_version: ModelVersion) -> None:
         def repair_graph(decided: ModelVersion) -> None:
-            self.repairer.update_repair(decided := self._readiness.substitute_model(decided))
+            decided = self._readiness.substitute_model(decided)
+            self.repairer.update_repair(decided, self._counterparties.extra_rows)
             if current := self.graphs.current:
                 self._correction_fitter.update_correction(current, decided)
 

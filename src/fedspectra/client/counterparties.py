@@ -15,6 +15,7 @@ from fedspectra.client.config import ClientConfig
 from fedspectra.client.disagreements import encrypt_disagreements
 from fedspectra.client.participant import Participant
 from fedspectra.client.steps import StepRunner
+from fedspectra.graph.transfers import RowsInParts
 from fedspectra.matching.keys import BankKey
 from fedspectra.matching.parameters import PARAMETERS
 from fedspectra.protocol.disagreement import Disagreement
@@ -52,6 +53,8 @@ class CounterpartyWorker:
         self._findings: dict[str, Findings] = {}
         """By graph version: the result of the latest round, until an update takes it."""
         self.disagreements: tuple[Disagreement, ...] = ()
+        self.extra_rows: RowsInParts | None = None
+        """See `MatchingSession.extra_rows`."""
         self._noted: tuple[str, tuple[Disagreement, ...]] | None = None
         """The mailbox that has the bank's note, and the disagreements in it."""
         self._saved_memory = DailyMemory()
@@ -122,6 +125,7 @@ class CounterpartyWorker:
         if findings:
             self._findings = {pinned.graph.version: findings}
             self.disagreements = findings.disagreements
+            self.extra_rows = matching.extra_rows if (matching := self._session.matching) else None
         if (memory := self._session.reconciler.memory) != self._saved_memory:
             try:
                 path = self._config.state_directory / _MEMORY_FILE

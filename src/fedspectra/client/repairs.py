@@ -12,7 +12,9 @@ import polars as pl
 from fedspectra.client.config import ClientConfig
 from fedspectra.client.scored_graphs import ScoredGraphs
 from fedspectra.detection.incidents import ACCOUNT_KINDS
+from fedspectra.detection.matching_statistics import UNRECORDED_ROWS
 from fedspectra.detection.statistics import STATISTICS
+from fedspectra.graph.transfers import RowsInParts
 from fedspectra.graph.version import Graph
 from fedspectra.kernels.threads import use_background_pool
 from fedspectra.protocol.incident import Incident
@@ -24,6 +26,7 @@ from fedspectra.repair.extension import match_parts
 from fedspectra.repair.missing_rows import find_missing_rows, list_disagreements
 from fedspectra.repair.periods import locate_incidents, merge_incidents
 from fedspectra.repair.report import write_repair_report
+from fedspectra.repair.unmatched import update_unmatched_rows
 from fedspectra.system.files import replace_atomically
 from fedspectra.system.locks import lock_whole_graph_work
 from fedspectra.tables.write_errors import translate_write_errors
@@ -56,8 +59,13 @@ class Repairer:
         self._reported_version: str | None = None
         self._next_report_time = 0.0
 
-    def update_repair(self, model_version: ModelVersion) -> None:
-        """Match the current graph's overlay and the reports to `model_version.entry`."""
+    def update_repair(
+        self, model_version: ModelVersion, extra_rows: RowsInParts | None = None
+    ) -> None:
+        """Match the current graph's overlay and the reports to `model_version.entry`.
+
+        `extra_rows` are those that matching attributes to the open incident.
+        """
         if not self._graphs.is_stored:
             return
         incidents = _list_incidents(model_version.entry) if self._config.repair else []
@@ -75,11 +83,22 @@ class Repairer:
                     self._graphs.publish_repair(repair)
                     self._fit_key, self._reported_version = plan.key, None
                     self._next_report_time = 0.0
+        is_stream = self._get_repair().unrepaired_share is not None
+        if plan and is_stream and extra_rows and incidents[-1].is_open:
+            self._add_extra_rows(extra_rows, UNRECORDED_ROWS in incidents[-1].evidence)
         if plan is None:
             self._remove_repair()
         elif self._is_report_due():
             self._update_reports(plan)
         self._inputs = inputs
+
+    def _add_extra_rows(self, rows: RowsInParts, is_altered: bool) -> None:
+        current = self._get_repair()
+        snapshot = self._graphs.store.open_version(current.graph.snapshot_id)
+        if repair := update_unmatched_rows(current, snapshot, rows, is_altered):
+            repair.graph.inherit_indexes(current.graph)
+            self._graphs.publish_repair(repair)
+            self._reported_version = None
 
     def _get_repair(self) -> Repair:
         assert self._graphs.current is not None

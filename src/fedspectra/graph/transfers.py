@@ -29,6 +29,23 @@ class TransferPart(NamedTuple):
     stop: int
 
 
+class RowsInParts(NamedTuple):
+    """Ascending `rows` of a snapshot that has `parts`."""
+
+    parts: tuple[TransferPart, ...]
+    rows: NDArray[np.uint32]
+
+    def locate_rows(self, parts: tuple[TransferPart, ...]) -> NDArray[np.uint32]:
+        """Return those of the rows that a snapshot with `parts` has too, as its own rows."""
+        starts = {(each.name, each.digest): each.start for each in parts}
+        old, new = np.array(
+            [(each.start, starts.get((each.name, each.digest), -1)) for each in self.parts]
+        ).T
+        indices = old.searchsorted(self.rows, "right") - 1
+        rows = (self.rows - old[indices] + new[indices])[new[indices] >= 0]
+        return np.sort(rows.astype(np.uint32))
+
+
 @dataclass(frozen=True)
 class Transfers:
     """Equal-length columns. An optional column is None if it is absent or was not requested."""

@@ -71,7 +71,9 @@ def build_rows(groups: Iterable[tuple[int, int, int, Group]]) -> Records:
     """Return the ROW records of `groups`: each a peer, a holder, the slot of age 0, and a group."""
     headers, hashes = [], []
     for peer, holder, slot, group in groups:
-        headers.append((slot - group.age, peer, 0, holder, group.direction, group.is_bulk, 0, 0))
+        headers.append(
+            (slot - group.age, 0, peer, 0, holder, group.direction, group.is_bulk, 0, 0, 0)
+        )
         hashes.append(group.hashes)
     rows = np.array(headers, ROW).repeat([len(each) // 2 for each in hashes])
     rows["hash"] = np.frombuffer(b"".join(hashes), "<u2")

@@ -83,7 +83,7 @@ def sum_evidence(
     excluded_peer: int,
     parameters: Parameters,
 ) -> tuple[NDArray[np.float32], NDArray[np.float64]]:
-    """Sum the `rows` that are due, except those of `excluded_peer`, and update their `peer_excess`.
+    """Sum the `rows` that are due, except those of `excluded_peer`, and update their expectations.
 
     Returns:
         The log likelihood ratios by [holder, age, direction, index into `FAULT_RATES`], and the
@@ -124,6 +124,7 @@ def sum_evidence(
                 expected *= credit_factors[holder, age]
                 expected += batch_shares[holder, age] * bulk_share
             expected += excess + late
+        row["expected_match"] = 255 * max(1 - expected, 0)
         is_unmatched = int(row["state"] == UNMATCHED)
         # Own debits are in flight for as long as the bank chooses. Payees are told their share.
         is_evidence = holder == PEER or direction == CREDIT

@@ -3,6 +3,8 @@
 from collections import defaultdict
 from collections.abc import Sequence
 
+import numpy as np
+
 from fedspectra.graph.version import Graph
 from fedspectra.matching.channel import Channel
 from fedspectra.matching.envelopes import Envelope, Group, build_rows
@@ -11,7 +13,7 @@ from fedspectra.matching.ledger import OWN, PEER
 from fedspectra.matching.matcher import Matcher
 from fedspectra.matching.parameters import Parameters
 from fedspectra.matching.peers import Peer, PeerDirectory
-from fedspectra.matching.sampling import HISTORY_SLOTS, Request, RowSampler, list_key_kinds
+from fedspectra.matching.sampling import HISTORY_SLOTS, Export, Request, RowSampler, list_key_kinds
 from fedspectra.protocol.evidence import SLOTS_PER_DAY
 
 _MIN_BASELINE_ROWS = 16
@@ -36,6 +38,8 @@ class Exchange:
         self._directory, self._export_slot = directory, slot
         self.matcher = Matcher(slot, open_rates, parameters)
         self._sampler = RowSampler(parameters.bulk_factor)
+        self._row_count = self.expired_row_count = 0
+        """The rows that have left the graph, which the `position` of a ROW record includes."""
         self._streaming_peers: set[int] = set()
         self._member_serial = -1
         """That of `directory` when the history was last searched for counterparties."""
@@ -70,11 +74,13 @@ class Exchange:
         histories: dict[int, list[Group]] = {}
         if selected := {peer.index: requests[peer.index] for peer in (*starting, *unsent)}:
             histories = self._sampler.sample_history(graph, code_peers, selected)
-        exports: dict[int, list[Group]] = {}
+        export = Export()
+        self.expired_row_count += (self._row_count or start) - start
+        self._row_count = graph.snapshot_row_count
         if start < graph.snapshot_row_count:
             gap, self._export_slot = max(slot - self._export_slot, 1), slot
-            exports, named = self._sampler.sample_export(graph, code_peers, requests, start, gap)
-            counterparties += named
+            export = self._sampler.sample_export(graph, code_peers, requests, start, gap)
+            counterparties += export.peers
 
         # The rows of a stream that has ended would stay unmatched.
         streaming = {peer.index for peer, each in channels.items() if each.received_count}
@@ -86,13 +92,12 @@ class Exchange:
         if learned:
             self.matcher.replace_peers(learned, known)
         # The history of a starting peer has this round's rows already.
-        skipped = {peer.index for peer in starting}
-        self._add_rows(slot, {i: each for i, each in exports.items() if i not in skipped}, accepted)
+        self._add_rows(slot, export, accepted, {peer.index for peer in starting})
 
         directory.request_keys(counterparties)
         results, status = [], self.matcher.get_status()
         for peer, channel in channels.items():
-            groups = (exports if channel.sent_count else histories).get(peer.index, [])
+            groups = (export.groups if channel.sent_count else histories).get(peer.index, [])
             groups = [each for each in groups if each.key_kind in channel.peer_key_kinds]
             results += [(peer, each) for each in channel.create_envelopes(status, groups)]
         return results
@@ -119,25 +124,28 @@ class Exchange:
         return list(levels)
 
     def _add_rows(
-        self, slot: int, exports: dict[int, list[Group]], accepted: dict[Peer, list[Envelope]]
+        self, slot: int, export: Export, accepted: dict[Peer, list[Envelope]], skipped: set[int]
     ) -> None:
-        """Pass the bank's `exports` and the peers' `accepted` envelopes to the matcher."""
-        sources, statuses = [], {}
+        """Pass the `accepted` envelopes, and the `export` without the peers `skipped`, on."""
+        groups, statuses = [], {}
         for peer, envelopes in accepted.items():
             for envelope in envelopes:
                 assert envelope.status is not None
                 statuses[peer.index] = envelope.status
                 if envelope.sequence:
-                    sources.append((peer, PEER, envelope.status.slot, envelope.groups))
-        sources += [(self._directory.peers[i], OWN, slot, each) for i, each in exports.items()]
-        rows = build_rows(
-            (peer.index, holder, group_slot, group)
-            for peer, holder, group_slot, groups in sources
-            if peer.channel and peer.channel.received_count
-            for group in groups
-            if group.key_kind in peer.channel.key_kinds
-        )
-        self.matcher.add_rows(slot, rows, statuses)
+                    groups += [(peer.index, PEER, envelope.status.slot, i) for i in envelope.groups]
+        groups += [(peer, OWN, slot, i) for peer, each in export.groups.items() for i in each]
+        rows = build_rows(groups)
+        rows["position"][rows["holder"] == OWN] = export.indices + self.expired_row_count
+        is_matched = [
+            (channel := self._directory.peers[peer].channel) is not None
+            and channel.received_count > 0
+            and group.key_kind in channel.key_kinds
+            and not (holder == OWN and peer in skipped)
+            for peer, holder, _, group in groups
+        ]
+        sizes = [len(group.hashes) // 2 for *_, group in groups]
+        self.matcher.add_rows(slot, rows[np.array(is_matched, np.bool_).repeat(sizes)], statuses)
 
 
 def _accept_envelopes(envelopes: Sequence[tuple[Peer, Envelope]]) -> dict[Peer, list[Envelope]]:

@@ -21,6 +21,7 @@ PROMPT_SLOTS = 6
 ROW = np.dtype(
     [
         ("slot", "i4"),
+        ("position", "u4"),  # Of an own row in the stream of all the bank's rows, modulo 2 ** 32.
         ("peer", "u2"),
         ("hash", "u2"),
         ("holder", "u1"),
@@ -28,6 +29,7 @@ ROW = np.dtype(
         ("is_bulk", "u1"),
         ("state", "u1"),
         ("peer_excess", "u1"),  # A share code. See `Parameters.lasting_excess`.
+        ("expected_match", "u1"),  # Its chance to have matched without a fault, in 255ths, or 0.
     ],
     align=True,
 )

@@ -26,6 +26,7 @@ from fedspectra.matching.ledger import (
     HOLDERS,
     OWN,
     PEER,
+    UNMATCHED,
     WINDOW_SLOTS,
     Ledger,
     Records,
@@ -35,6 +36,7 @@ from fedspectra.matching.progress import ExportProgress, PeerLateness
 from fedspectra.protocol.evidence import SLOTS_PER_DAY
 
 _NO_PEER = -1
+_MIN_EXTRA_PROBABILITY = 0.9
 _BATCH_SLOT_COUNT = 12
 """The histories that arrive within so many slots are searched for a fault together."""
 
@@ -176,6 +178,21 @@ class Matcher:
         }
         self._alarmed_holders = {holder for holder, fault in faults.items() if fault}
         return faults
+
+    def find_extra_rows(self, fault: Fault) -> NDArray[np.uint32]:
+        """Return the `position` of each own row that `fault` of `assess_rows` has likely added.
+
+        A copy is left out, since it is unknown which of the equal rows is the true one.
+        """
+        rows = self._ledger.rows
+        rows = rows[(rows["holder"] == OWN) & (rows["slot"] >= self._slot - fault.age - 1)]
+        cells = rows["peer"].astype(np.int64) << 17 | rows["hash"].astype(np.int64) << 1
+        cells |= rows["direction"]
+        is_unmatched, matched = rows["state"] == UNMATCHED, rows["expected_match"] / 255
+        faulty = matched * fault.rate
+        is_extra = is_unmatched & (faulty >= _MIN_EXTRA_PROBABILITY * (1 - matched + faulty))
+        is_extra &= (rows["slot"] >= self._slot - fault.age) & ~np.isin(cells, cells[~is_unmatched])
+        return np.asarray(rows["position"][is_extra])
 
     def _find_fault(
         self,

@@ -1,7 +1,7 @@
 """Reads a graph's rows with other banks, and turns a keyed sample of them into hashes."""
 
 from collections import defaultdict
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from itertools import pairwise
 from typing import NamedTuple
 
@@ -33,6 +33,17 @@ class Request(NamedTuple):
     key: PairKey
     level: int
     key_kinds: tuple[int, ...]
+
+
+class Export(NamedTuple):
+    """The sample of the rows that one round appends."""
+
+    groups: Mapping[int, list[Group]] = {}
+    """By peer."""
+    indices: Indices = np.zeros(0, np.int64)
+    """The row of each hash of `groups`, in their order."""
+    peers: Sequence[int] = ()
+    """All those that the rows name, also outside the sample."""
 
 
 class _Rows(NamedTuple):
@@ -96,7 +107,7 @@ class RowSampler:
         counts, samples = np.zeros(2 * HISTORY_SLOTS, np.int64), [np.zeros(0, np.int64)]
         for rows in _iter_history(graph, code_peers):
             counts += np.bincount(2 * rows.ages + rows.directions, minlength=len(counts))
-            samples.append(_sample_rows(graph, rows, requests))
+            samples.append(_sample_rows(graph, rows, requests)[0])
         by_age, is_bulk = counts.reshape(-1, 2), np.zeros((HISTORY_SLOTS, 2), np.bool_)
         if len(ages := np.flatnonzero(by_age.any(axis=1))[::-1]):
             gaps = -np.diff(ages, prepend=ages[0] + 1)[:, None]
@@ -112,18 +123,16 @@ class RowSampler:
         requests: Mapping[int, Request],
         start: int,
         gap: int,
-    ) -> tuple[dict[int, list[Group]], list[int]]:
-        """Return the groups of the rows from `start` by peer, and all the peers that they name.
-
-        Those rows arrived `gap` slots after the previous export.
-        """
+    ) -> Export:
+        """Return the sample of the rows from `start`, which came `gap` slots after the last."""
         rows = _select_rows(graph, code_peers, start, graph.snapshot_row_count)
         is_bulk = np.zeros((1, 2), np.bool_)
         if len(rows.indices) and len(self._recent_rates):
             counts, gaps = np.bincount(rows.directions, minlength=2)[None], np.array([[gap]])
             is_bulk, self._recent_rates = self._find_bulk(counts, gaps, self._recent_rates)
-        groups = _split_groups(_sample_rows(graph, rows, requests), is_bulk)
-        return groups, np.flatnonzero(np.bincount(rows.peers)).tolist()
+        samples, indices = _sample_rows(graph, rows, requests)
+        peers = np.flatnonzero(np.bincount(rows.peers)).tolist()
+        return Export(_split_groups(samples, is_bulk), indices[samples.argsort()], peers)
 
     def _find_bulk(
         self, counts: Indices, gaps: Indices, earlier_rates: NDArray[np.float64]
@@ -167,16 +176,19 @@ def _iter_history(graph: Graph, code_peers: Indices) -> Iterator[_Rows]:
             yield rows._replace(ages=ages.astype(np.int64))
 
 
-def _sample_rows(graph: Graph, rows: _Rows, requests: Mapping[int, Request]) -> Indices:
-    """Return peer << 34 | age << 18 | key kind << 17 | direction << 16 | hash of sampled `rows`.
+def _sample_rows(
+    graph: Graph, rows: _Rows, requests: Mapping[int, Request]
+) -> tuple[Indices, Indices]:
+    """Return peer << 34 | age << 18 | key kind << 17 | direction << 16 | hash of sampled `rows`,
+    and their indices.
 
     The hash and the sample are separate bits of a CBC-MAC of two blocks, which is a pseudorandom
     function: the two accounts or the reference, and then the amount and the key kind. The accounts
     are sorted, so that a reversal has the hash of its payment.
     """
-    samples = [np.zeros(0, np.int64)]
+    samples, sampled_indices = [np.zeros(0, np.int64)], [np.zeros(0, np.int64)]
     if not len(rows.peers) or not requests:
-        return samples[0]
+        return samples[0], samples[0]
     order = np.argsort(rows.peers.astype(np.uint16), kind="stable")
     counts = np.bincount(rows.peers)
     is_requested = np.zeros((len(KEY_KINDS), len(counts)), np.bool_)
@@ -210,8 +222,10 @@ def _sample_rows(graph: Graph, rows: _Rows, requests: Mapping[int, Request]) -> 
         levels = np.repeat([requests[peer].level for peer in peers[bounds[:-1]]], np.diff(bounds))
         hashes, sample_bits = state.view("<i8").T
         cells = peers << 18 | rows.ages[selected] << 2 | kind << 1 | rows.directions[selected]
-        samples.append((cells << 16 | hashes & 0xFFFF)[sample_bits & ((1 << levels) - 1) == 0])
-    return np.concatenate(samples)
+        is_sampled = sample_bits & ((1 << levels) - 1) == 0
+        samples.append((cells << 16 | hashes & 0xFFFF)[is_sampled])
+        sampled_indices.append(indices[is_sampled])
+    return np.concatenate(samples), np.concatenate(sampled_indices)
 
 
 def _split_groups(samples: Indices, is_bulk: NDArray[np.bool_]) -> dict[int, list[Group]]:

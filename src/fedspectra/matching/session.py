@@ -2,13 +2,15 @@
 
 from collections.abc import Sequence
 
+import numpy as np
+
 from fedspectra.detection.matching_statistics import (
     ALARM_DEVIATION,
     MATCHING_SOURCE,
     UNMATCHED_ROWS,
     UNRECORDED_ROWS,
 )
-from fedspectra.graph.transfers import TransferPart
+from fedspectra.graph.transfers import RowsInParts, TransferPart
 from fedspectra.graph.version import Graph
 from fedspectra.matching.envelopes import Envelope
 from fedspectra.matching.exchange import Exchange
@@ -45,6 +47,8 @@ class MatchingSession:
         self._exchange: Exchange | None = None
         self._parts: tuple[TransferPart, ...] = ()
         self._conditions: object = None
+        self.extra_rows: RowsInParts | None = None
+        """The sampled rows that the fault of the last `assess_rows` has likely added."""
         self._slot = 0
         self._data_time = 0
         """The timestamp of the latest rows."""
@@ -94,8 +98,13 @@ class MatchingSession:
 
     def assess_rows(self, graph: Graph, entry: Contributor | None) -> dict[str, Evidence]:
         """Return the evidence by source. The arguments are those of the last `exchange_rows`."""
+        self.extra_rows = None
         if not self._exchange or not (faults := self._exchange.matcher.assess_rows()):
             return {}
+        if fault := faults.get(OWN):
+            positions = self._exchange.matcher.find_extra_rows(fault)
+            rows = np.sort(positions - np.uint32(self._exchange.expired_row_count % (1 << 32)))
+            self.extra_rows = RowsInParts(self._parts, rows[rows < graph.snapshot_row_count])
         cursor = entry.cursors.get(MATCHING_SOURCE) if entry else None
         return {MATCHING_SOURCE: self._create_evidence(graph, faults, cursor)}
 

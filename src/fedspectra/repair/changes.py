@@ -14,7 +14,12 @@ from fedspectra.repair.row_filter import RowFilter
 from fedspectra.repair.rows import Reason, Rows, Selection
 
 Action = Literal["hidden", "added", "kept"]
-_ACTIONS: dict[Reason, Action] = {"restored": "added", "imputed": "added", "unlikely_pair": "kept"}
+_ACTIONS: dict[Reason, Action] = {
+    "restored": "added",
+    "imputed": "added",
+    "unlikely_pair": "kept",
+    "altered": "kept",
+}
 
 
 @dataclass(frozen=True)

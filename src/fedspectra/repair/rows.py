@@ -17,7 +17,15 @@ from fedspectra.signature.coverage import find_plausible_times
 Rows = NDArray[np.uint32]
 """Ascending row indices."""
 Reason = Literal[
-    "repeated_id", "copy", "phantom", "unlikely_pair", "backdated", "restored", "imputed"
+    "repeated_id",
+    "copy",
+    "phantom",
+    "unlikely_pair",
+    "unmatched",
+    "altered",
+    "backdated",
+    "restored",
+    "imputed",
 ]
 Selection = dict[Reason, Rows]
 

@@ -14,6 +14,7 @@ from fedspectra.repair.periods import correct_onset, locate_incidents
 from fedspectra.repair.residual import count_affected_rows, estimate_residual_fault
 from fedspectra.repair.row_filter import MIN_BASELINE_ROW_COUNT, RowFilter
 from fedspectra.repair.rows import Rows, Selection, find_members, sample_rows
+from fedspectra.repair.unmatched import keep_unmatched_rows
 
 _MAX_CHANGED_SHARE = 0.01
 """A refit that would change fewer of the selected rows keeps them, and reads only a sample."""
@@ -71,7 +72,8 @@ def repair_stream(
             outdated_classes = classifier.classify_range(snapshot, outdated)
             selections.append(row_filter.select_rows(snapshot, outdated, outdated_classes))
         selections.append(current.select_rows(range(stop, rows.stop)))
-    graph = apply_changes(snapshot, changes := merge_changes(selections), None)
+    changes = keep_unmatched_rows(merge_changes(selections), current)
+    graph = apply_changes(snapshot, changes, None)
     affected_counts = list(map(count_affected_rows, incidents, map(len, ranges)))
     hidden_count = graph.snapshot_row_count - graph.transfer_count
     unrepaired_share = _estimate_unrepaired_share(hidden_count, incidents, affected_counts)
