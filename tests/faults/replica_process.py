@@ -14,6 +14,7 @@ import uvloop
 
 from fedspectra.coordinator.config import load_replica_config
 from fedspectra.coordinator.etcd.gateway import EtcdError, EtcdUnavailableError
+from fedspectra.coordinator.http import worker_pool
 from fedspectra.coordinator.server import run_replica
 from fedspectra.coordinator.storage import packing
 from tests.faults.failpoints import (
@@ -112,6 +113,8 @@ def main(kit_directory: str, data_directory: str, etcd_binary: str, options: str
         packing.MAX_PACK_VERSION_COUNT = packing.UNPACKED_VERSION_COUNT = int(version_count)
     if demotion_timeout := os.environ.get("DEMOTION_TIMEOUT"):
         config = dataclasses.replace(config, demotion_timeout=float(demotion_timeout))
+    if bank_count := os.environ.get("BANKS_PER_WORKER"):
+        worker_pool.BANKS_PER_WORKER = int(bank_count)
     if seeded_bug:
         replace_function(*SEEDED_BUGS[seeded_bug])
     failpoints = Failpoints(ACCEPT_STEPS | COMMIT_STEPS | OPERATOR_STEPS | PACK_STEPS)

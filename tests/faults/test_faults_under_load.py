@@ -75,3 +75,29 @@ async def test_promises_hold_when_faults_interrupt_large_transfers(tmp_path):
             await inject_fault(cluster, name, random)
         await cluster.wait_for_contributions()
         assert await cluster.check_promises() == []
+
+
+async def test_promises_hold_with_http_workers(tmp_path, monkeypatch):
+    """The updates are large enough to be validated in the workers."""
+    monkeypatch.setenv("BANKS_PER_WORKER", "4")
+    settings = ClusterSettings(
+        account_counts=create_account_counts(8),
+        parameters=create_parameters(1 << 14),
+        uses_proxies=True,
+    )
+    random = Random(0)
+    async with run_cluster(tmp_path, settings) as cluster:
+        await cluster.start_load(Workload())
+        await cluster.wait_for_commits()
+        assert all(len(each.list_children("weighting")) > 1 for each in cluster.replicas)
+        for name in (
+            "kill_weighting_processes",  # It kills the workers too.
+            "reset_connections",
+            "pause_minority",
+            "crash_at issue_receipt after",
+            "change_enrollment",
+            "kill_all_replicas",
+        ):
+            await inject_fault(cluster, name, random)
+        await cluster.wait_for_contributions()
+        assert await cluster.check_promises() == []
