@@ -11,7 +11,7 @@ groups:
       - alert: FedspectraValidationFallen
         expr: >-
           max(avg_over_time(fedspectra_validation_auprc[20m]))
-          < 0.6 * max(quantile_over_time(0.75, fedspectra_validation_auprc[1d]))
+          < 0.6 * max(quantile_over_time(0.25, fedspectra_validation_auprc[1d]))
         labels: {severity: warning}
         annotations:
           summary: "The validation AUPRC is under 60% of its usual value; check the latest set-policy."

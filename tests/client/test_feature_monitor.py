@@ -100,7 +100,7 @@ def test_only_the_banks_own_report_names_the_column_and_an_acceptance_ends_the_f
     assert report.scores.keys() <= healthy.scores.keys() and name not in repr(report)
     version = files.create_version(1, Update(report.graph_version, {}, report, None), DIAGNOSIS)
     (incident_report,) = FeatureMonitor(tmp_path).create_reports(version.entry)
-    assert f'Column "{name}" has 100 times' in incident_report.evidence[0]
+    assert f'Column "{name}" has 100 times' in incident_report.summary
 
     accepted = replace(version.entry.incidents[0], is_accepted=True, closed_version=2)
     entry = replace(version.entry, incidents=(accepted,), diagnosis=None)

@@ -43,4 +43,5 @@ def _format_status(status: "BankStatus") -> str:
     elif status.flagged is not None:
         rows.append(("Flagged", "no"))
     rows += [("PROBLEM", text) for text in status.problems]
+    rows += [("WARNING", text) for text in status.model_warnings]
     return "\n".join(f"{label:<10}{text}" for label, text in rows)

@@ -67,9 +67,8 @@ class FeatureMonitor:
         reports = create_reports(entry, time.time())
         if entry.diagnosis and COLUMN_STATISTIC in entry.diagnosis.evidence and reports:
             messages = self.load_faults().list_messages(entry.incidents)
-            reports[-1] = msgspec.structs.replace(
-                reports[-1], evidence=(*messages, *reports[-1].evidence)
-            )
+            summary = ". ".join([reports[-1].summary, *messages])
+            reports[-1] = msgspec.structs.replace(reports[-1], summary=summary)
         return reports
 
     def record_snapshot(self, snapshot: Graph, model_version: ModelVersion) -> ColumnFaults:

@@ -18,6 +18,8 @@ class BankStatus(msgspec.Struct, frozen=True, kw_only=True):
     is_running: bool
     problems: list[str]
     """Those that `/readyz` lists."""
+    model_warnings: list[str]
+    """Why the scores are not of the latest model, and what the bank lacks for the next."""
     model_version: int | None
     version_received_at: float | None
     scoring_version: int | None
@@ -40,6 +42,7 @@ def read_bank_status(config: ClientConfig) -> BankStatus:
         bank_id=read_kit(config.kit_directory, "bank").name,
         is_running=is_running,
         problems=health.list_problems() if is_running else [*health.input_problems],
+        model_warnings=[*filter(None, (health.model_problem, health.hold and health.hold.message))],
         model_version=saved.version if saved else None,
         version_received_at=health.version_received_at if saved else None,
         scoring_version=health.scoring_version,

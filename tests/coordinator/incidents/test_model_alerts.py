@@ -39,10 +39,10 @@ async def test_operator_is_told_of_a_fallen_validation_and_of_holding_banks(tmp_
             }
 
         assert (
-            await run_rounds(0.02, 0.1, 0.3, 0.4, 0.3, 0.45, 0.3, 0.4, 0.1, 0.4, holding="a") == {}
+            await run_rounds(0.02, 0.3, 0.3, 0.4, 0.3, 0.45, 0.3, 0.4, 0.1, 0.4, holding="a") == {}
         )
         fallen = await run_rounds(0.05, 0.05)
-        assert "from 0.400 to 0.150" in fallen["validation-fallen-since-12"]
+        assert "from 0.300 to 0.150" in fallen["validation-fallen-since-12"]
         both = await run_rounds(0.1, holding="ab")
         assert both.keys() == {"validation-fallen-since-12", "versions-held-since-13"}
         assert "2 of 3 banks" in both["versions-held-since-13"]

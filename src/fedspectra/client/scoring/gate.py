@@ -176,7 +176,7 @@ def _can_apply(model_version: ModelVersion, graph: Graph) -> bool:
 
 
 def _has_validation_fallen(latest: ModelVersion, references: list[ModelVersion]) -> bool:
-    usual = max(np.median(each.published_auprcs or 0) for each in references)
+    usual = max(min(each.published_auprcs, default=0) for each in references)
     return bool(min(latest.published_auprcs, default=1) < _MIN_VALIDATION_FACTOR * usual)
 
 

@@ -34,10 +34,9 @@ class ModelAlerts:
             await self._read_versions()
         texts, auprcs = {}, [*self._auprcs]
         if len(auprcs) > 2 * _RECENT_COUNT:
-            recent, usual = (
-                statistics.fmean(auprcs[-_RECENT_COUNT:]),
-                statistics.quantiles(auprcs)[2],
-            )
+            # With few held-out labels, healthy versions differ by a factor of 5.
+            usual = statistics.quantiles(auprcs[:-_RECENT_COUNT])[0]
+            recent = statistics.fmean(auprcs[-_RECENT_COUNT:])
             if recent < _MIN_VALIDATION_FACTOR * usual:
                 texts["validation-fallen"] = (
                     f"The validation AUPRC has fallen from {usual:.3f} to {recent:.3f}."
