@@ -5,7 +5,14 @@ import pytest
 from fedspectra.backtest.deliveries import plan_deliveries
 from fedspectra.client.config import load_client_config
 from fedspectra.client.inspection import ingest_temporarily
-from tests.support.backtest import DAY, HOUR, create_transfers, split_by_period, write_bank
+from tests.support.backtest import (
+    DAY,
+    HOUR,
+    create_transfers,
+    is_in_hours,
+    split_by_period,
+    write_bank,
+)
 from tests.support.signature.stream.feeds import HISTORY_END
 
 TRANSFERS = create_transfers(16, rows_per_slot=8)
@@ -15,7 +22,7 @@ def plan_steps(directory, parts, settings=""):
     """Return the timestamp and the arrival time of each row after the history, and its end."""
     config = load_client_config(write_bank(directory, parts, settings))
     with ingest_temporarily(config.source, None) as (_, graph):
-        order, stops, start_time = plan_deliveries(graph, config.feed)
+        order, stops, start_time, _ = plan_deliveries(graph, config.feed)
         assert np.array_equal(np.sort(order), np.arange(graph.row_count))
         times = graph.get_column("timestamp")[order[stops[0] :]]
     return times, start_time + 300 * np.arange(1, len(stops)).repeat(np.diff(stops)), start_time
@@ -39,7 +46,21 @@ def test_parts_arrive_whole_and_archives_are_cut(tmp_path, period, settings, int
 
     assert (times <= arrivals).all()
     assert np.quantile(arrivals - times, 0.999) == pytest.approx(interval, rel=0.1)
-    assert start_time == pytest.approx(HISTORY_END - 9 * DAY, abs=interval + 300)
+    assert start_time == pytest.approx(HISTORY_END - 8 * DAY, abs=interval + 300)
+
+
+@pytest.mark.parametrize(
+    ("day_count", "archived_day_count", "expected"),
+    [(32, 32, 14), (10, 10, 7), (10, 9.5, 7), (7, 7, 6), (7, 6.75, 6.75), (7, 3, 6), (2, 2, 1.5)],
+)
+def test_baseline_has_a_week_if_the_files_allow(tmp_path, day_count, archived_day_count, expected):
+    rows = create_transfers(day_count, rows_per_slot=8)
+    is_later = is_in_hours(24 * (archived_day_count - day_count), 0)
+    parts = [rows.remove(is_later), *split_by_period(rows.filter(is_later), 2 * HOUR)]
+
+    *_, start_time = plan_steps(tmp_path, parts)
+
+    assert (start_time - HISTORY_END) / DAY + day_count == pytest.approx(expected, abs=0.09)
 
 
 def test_late_and_future_dated_rows_arrive_with_their_part(tmp_path):
@@ -61,7 +82,7 @@ def test_future_dated_rows_and_placeholders_of_an_archive_add_no_steps(tmp_path)
     _, arrivals, start_time = plan_steps(tmp_path, [TRANSFERS.with_columns(timestamp=times)])
 
     assert (start_time, arrivals.max()) == pytest.approx(
-        (HISTORY_END - 9 * DAY, HISTORY_END), abs=HOUR
+        (HISTORY_END - 8 * DAY, HISTORY_END), abs=HOUR
     )
 
 

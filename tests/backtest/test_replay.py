@@ -65,7 +65,7 @@ def start_run(directory, parts):
     """Return a run of `HISTORY` and `parts`, whose files are in reverse order, and its stops."""
     config = load_client_config(write_bank(directory, [HISTORY, *parts][::-1]))
     graph = GraphStore(directory / "graphs").ingest(config.source)
-    order, stops, _ = plan_deliveries(graph, config.feed)
+    order, stops, *_ = plan_deliveries(graph, config.feed)
     write_shared_graph(graph, order, directory)
     bank = BankReplay("bank", open_shared_graph(directory), START_TIME, config.feed)
     return Run(bank, WeightingPolicy()), stops[-len(parts) - 1 :]

@@ -17,7 +17,7 @@ from fedspectra.protocol.notification import IncidentReport
 from tests.support.backtest import HOUR, create_transfers, is_in_hours, split_by_period, write_bank
 from tests.support.signature.stream.feeds import HISTORY_END
 
-TRANSFERS = create_transfers(4, rows_per_slot=40)
+TRANSFERS = create_transfers(9, rows_per_slot=40)
 
 
 @pytest.fixture(autouse=True)
@@ -70,7 +70,7 @@ def test_backtest_lists_the_past_incident_and_what_would_be_caught(tmp_path):
 
 
 def test_fault_of_the_whole_history_is_an_incident_and_prevents_trials(tmp_path):
-    path = write_bank(tmp_path, split_by_period(repeat_hours(-96, 0), 6 * HOUR))
+    path = write_bank(tmp_path, split_by_period(repeat_hours(-216, 0), 6 * HOUR))
 
     text = run_command("backtest", path, "--output", "report.html")
 
@@ -83,7 +83,7 @@ def test_fault_of_the_whole_history_is_an_incident_and_prevents_trials(tmp_path)
     ("transfers", "output", "error", "message"),
     [
         (TRANSFERS.drop("timestamp"), "a.html", InputError, "Map timestamp"),
-        (TRANSFERS.head(100), "a.html", InputError, "one delivery"),
+        (TRANSFERS.head(1), "a.html", InputError, "one delivery"),
         (TRANSFERS, "transfers/a.html", ConfigurationError, "would change the input"),
         (TRANSFERS, "absent/a.html", ConfigurationError, "absent is missing"),
     ],
@@ -106,7 +106,7 @@ def test_inspect_opens_with_the_verdict_and_names_unmapped_columns(tmp_path):
 
 
 def test_inspect_shows_the_suspect_rows_of_files_that_would_be_flagged(tmp_path):
-    path = write_bank(tmp_path, [repeat_hours(-96, 0)])
+    path = write_bank(tmp_path, [repeat_hours(-216, 0)])
 
     text = run_command("inspect", "--config", path)
 

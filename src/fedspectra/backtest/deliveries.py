@@ -18,8 +18,9 @@ from fedspectra.signature.stream.slots import (
     is_calendar_time,
 )
 
-HISTORY_SECONDS = 7 * DAY_SECONDS
-"""The rows that only form the baseline. That is at most half of the files' time span."""
+MIN_HISTORY_SECONDS, MAX_HISTORY_SECONDS = 7 * DAY_SECONDS, 14 * DAY_SECONDS
+"""Half of the rows only form the baseline, within these bounds. With under a week, most healthy
+banks with batch payments get a false incident (journal/backtest.md)."""
 _MAX_DELIVERY_SECONDS = 2 * DAY_SECONDS
 """Without `export_interval`, a part whose rows span more is an archive of many deliveries."""
 _MAX_PROBE_COUNT = 1 << 20
@@ -34,6 +35,8 @@ class Deliveries(NamedTuple):
     """The number of delivered rows after each step."""
     start_time: int
     """The Unix time of step 0."""
+    history_seconds: int
+    """The time span of the rows of step 0."""
 
 
 def plan_deliveries(graph: Graph, schedule: FeedSchedule) -> Deliveries:
@@ -47,9 +50,13 @@ def plan_deliveries(graph: Graph, schedule: FeedSchedule) -> Deliveries:
     probes = np.sort(probes[is_calendar_time(probes)])
     resolution = DAY_SECONDS if graph.time_kind == "date" else SLOT_SECONDS
     first_time, last_time = find_history_extent(probes, resolution)
-    arrivals = _estimate_arrivals(graph, schedule, first_time)
-    history_seconds = min(HISTORY_SECONDS, (last_time - first_time) / 2)
-    start_time = SLOT_SECONDS * math.ceil((first_time + history_seconds) / SLOT_SECONDS)
+    span = last_time - first_time
+    arrivals, archive_end = _estimate_arrivals(graph, schedule, first_time, span)
+    history_end = first_time + min(max(span / 2, MIN_HISTORY_SECONDS), MAX_HISTORY_SECONDS)
+    latest_end = last_time - min(DAY_SECONDS, span / 4)
+    if history_end > latest_end:
+        history_end = archive_end if latest_end <= archive_end < last_time else latest_end
+    start_time = SLOT_SECONDS * math.ceil(history_end / SLOT_SECONDS)
     # The history must end with a delivery, as at the start of a client.
     start_time = SLOT_SECONDS * math.ceil(
         arrivals.max(where=arrivals <= start_time, initial=arrivals.min()) / SLOT_SECONDS
@@ -58,16 +65,22 @@ def plan_deliveries(graph: Graph, schedule: FeedSchedule) -> Deliveries:
     max_delay = resolution + (schedule.export_interval or 0) + LATE_SECONDS
     arrivals[arrivals > last_time + max_delay] = start_time
     steps = np.ceil((arrivals - start_time) / SLOT_SECONDS).clip(0).astype(np.uint32)
-    return Deliveries(steps.argsort(kind="stable"), np.bincount(steps).cumsum(), start_time)
+    order, stops = steps.argsort(kind="stable"), np.bincount(steps).cumsum()
+    return Deliveries(order, stops, start_time, round(start_time - first_time))
 
 
-def _estimate_arrivals(graph: Graph, schedule: FeedSchedule, default_time: float) -> Float64Array:
-    """Return the Unix time at which each row of `graph` arrives."""
+def _estimate_arrivals(
+    graph: Graph, schedule: FeedSchedule, default_time: float, span: float
+) -> tuple[Float64Array, float]:
+    """Return the Unix time at which each row of `graph` arrives, and the end of its archives.
+
+    `span` is the duration of all rows. `default_time` is that of a first part without timestamps.
+    """
     interval = schedule.export_interval or SLOT_SECONDS
     max_span = 2 * interval + schedule.allowed_lateness
-    max_span = max_span if schedule.export_interval else _MAX_DELIVERY_SECONDS
+    max_span = min(max_span if schedule.export_interval else _MAX_DELIVERY_SECONDS, span / 2)
     day_length = DAY_SECONDS * (graph.time_kind == "date")
-    arrivals = np.empty(graph.row_count)
+    arrivals, archive_end = np.empty(graph.row_count), -math.inf
     parts_by_end: dict[float, list[slice]] = {}
     for part in graph.transfer_parts:
         rows = slice(part.start, part.stop)
@@ -79,10 +92,14 @@ def _estimate_arrivals(graph: Graph, schedule: FeedSchedule, default_time: float
             times = np.where(is_other_day & is_calendar_time(timestamps), timestamps, times)
             first_time, default_time = find_extent(np.sort(times))
             if default_time - first_time > max_span + day_length:
-                arrivals[rows] = np.ceil((times + day_length) / interval) * interval
+                cut_times = np.ceil((times + day_length) / interval) * interval
+                # Its last interval is incomplete, and precedes the parts that continue it.
+                is_last = (cut_times > default_time) & (times <= default_time)
+                arrivals[rows] = np.where(is_last, default_time, cut_times)
+                archive_end = max(archive_end, default_time)
             else:
                 parts_by_end.setdefault(default_time, []).append(rows)
     for end, parts in parts_by_end.items():
         for number, rows in enumerate(parts, 1):
             arrivals[rows] = end + day_length * number / len(parts)
-    return arrivals
+    return arrivals, archive_end

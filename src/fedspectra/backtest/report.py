@@ -5,6 +5,7 @@ from collections.abc import Callable, Sequence
 import jinja2
 from markupsafe import Markup
 
+from fedspectra.backtest.deliveries import MIN_HISTORY_SECONDS
 from fedspectra.backtest.faults import FAULTS, RATES
 from fedspectra.backtest.run import Backtest, Sensitivity, Steps
 from fedspectra.coordinator.dashboard.charts import Timeline, draw_history
@@ -12,10 +13,7 @@ from fedspectra.detection.detector import INCIDENT_SUSPICION
 from fedspectra.detection.incident_reports import format_incident_time, format_time
 from fedspectra.protocol.evidence import SLOT_SECONDS
 
-NO_TRIALS = "No fault was injected: that needs a replayed day without an incident."
-OWN_TABLE_NOTE = (
-    "These are the results of your own files. Counterparties, which a backtest lacks, add evidence."
-)
+NO_TRIALS = "No fault was injected: that needs a longer period without an incident."
 _STEPS_PER_POINT = 3600 // SLOT_SECONDS
 
 _environment = jinja2.Environment(
@@ -34,13 +32,28 @@ def format_delay(seconds: int) -> str:
     return f"{seconds // 60} min" if seconds < 2 * 3600 else f"{seconds / 3600:.3g} h"
 
 
+def describe_replay(backtest: Backtest) -> str:
+    """Return what was replayed, and what limits the results."""
+    day_count = backtest.baseline_seconds / 86_400
+    is_short = backtest.baseline_seconds < 0.9 * MIN_HISTORY_SECONDS
+    return (
+        f"{backtest.transfer_count:,} transfers of {backtest.account_count:,} accounts were "
+        f"replayed from {format_time(backtest.replayed_from)} to "
+        f"{format_time(backtest.replayed_until)} bank time, against a baseline of the "
+        f"{day_count:.1f} days before. "
+        + "With under a week, weekly routines can look like faults. " * is_short
+        + "Counterparties, which a backtest lacks, add evidence."
+    )
+
+
 def describe_sensitivity(result: Sensitivity) -> str:
     """Return from which rate and how soon a fault is caught, such as "from 5%, after 20 min"."""
     rates = FAULTS[result.fault].rates
     if result.smallest_rate is None or result.delay_seconds is None:
         delays = [each.delay_seconds for each in result.trials if each.rate == rates[0]]
+        duration = min(each.duration_seconds for each in result.trials)
         caught_count = sum(delay is not None for delay in delays)
-        return f"at {rates[0]:.0%} in {caught_count} of {len(delays)} trials"
+        return f"at {rates[0]:.0%} in {caught_count} of {len(delays)} trials of {format_delay(duration)}"
     prefix = f"from {result.smallest_rate:.0%}, " if len(rates) > 1 else ""
     return f"{prefix}after {format_delay(result.delay_seconds)}"
 
@@ -90,7 +103,7 @@ def render_report(backtest: Backtest, steps: Steps) -> str:
         rates=(*RATES[::-1], 1.0),
         advice=list_advice(backtest),
         no_trials=NO_TRIALS,
-        own_table_note=OWN_TABLE_NOTE,
+        description=describe_replay(backtest),
         describe_sensitivity=describe_sensitivity,
         format_delay=format_delay,
         format_incident_time=format_incident_time,

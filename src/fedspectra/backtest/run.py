@@ -61,8 +61,10 @@ class Backtest(msgspec.Struct, frozen=True, kw_only=True):
 
     incidents: list[IncidentReport]
     sensitivity: list[Sensitivity]
-    """Empty if the replay has no day without an incident."""
+    """Empty if the replay has no period without an incident."""
     bank_id: str
+    baseline_seconds: int
+    """The time span of the rows before `replayed_from`."""
     replayed_from: int
     replayed_until: int
     account_count: int
@@ -96,7 +98,7 @@ def run_backtest(
                     "A backtest replays the transfers by their dates or times, which they lack. "
                     'Map timestamp = "NAME" under [input.columns], or use `inspect` for one window.'
                 )
-            order, stops, start_time = plan_deliveries(graph, config.feed)
+            order, stops, start_time, history_seconds = plan_deliveries(graph, config.feed)
             if len(stops) == 1:
                 raise InputError("The transfers are one delivery, and a backtest needs several.")
             window_incident = assess_window(bank_id, graph, compute_signature(graph), policy)
@@ -138,6 +140,7 @@ def run_backtest(
         incidents=reports,
         sensitivity=[_summarize_trials(name, each, gaps) for name, each in trials.items()],
         bank_id=bank_id,
+        baseline_seconds=history_seconds,
         replayed_from=start_time,
         replayed_until=start_time + SLOT_SECONDS * (len(stops) - 1),
         account_count=graph.account_count,
@@ -158,7 +161,8 @@ def _replay_rows(
     Each is a checkpoint, its step, and the last step of the trial. None has an incident, so only
     the injected fault can cause a flag.
     """
-    onsets, last_incidents, candidate = _plan_onsets(stops), None, None
+    trial_length = min(SLOTS_PER_DAY, len(stops) // (len(_ONSET_QUANTILES) + 1))
+    onsets, last_incidents, candidate = _plan_onsets(stops, trial_length), None, None
     for step, stop in enumerate(stops.tolist()):
         entry = run.run_round(stop)
         if entry.incidents != last_incidents:
@@ -174,24 +178,25 @@ def _replay_rows(
             yield candidate
             candidate, onsets = None, onsets[1:]
         elif not candidate and onsets and step >= onsets[0]:
-            candidate = directory / f"checkpoint-{len(onsets)}", step, _find_trial_end(stops, step)
+            end = max(step + trial_length, _skip_deliveries(stops, step))
+            candidate = directory / f"checkpoint-{len(onsets)}", step, end
             save_checkpoint(run, candidate[0])
         report_progress("Replaying", step + 1, len(stops))
 
 
-def _plan_onsets(stops: Int64Array) -> list[int]:
+def _plan_onsets(stops: Int64Array, trial_length: int) -> list[int]:
     """Return the ascending steps after which the trials should begin."""
-    last_stop = stops[max(len(stops) - 1 - SLOTS_PER_DAY, 0)]
+    last_stop = stops[-1 - trial_length]
     rows = stops[0] + np.multiply(_ONSET_QUANTILES, last_stop - stops[0])
     return [max(step, 1) for step in stops.searchsorted(rows).tolist()]
 
 
-def _find_trial_end(stops: Int64Array, onset: int) -> int:
-    """Return the step that is a day and `_MIN_TRIAL_DELIVERY_COUNT` deliveries after `onset`."""
+def _skip_deliveries(stops: Int64Array, onset: int) -> int:
+    """Return the step that is `_MIN_TRIAL_DELIVERY_COUNT` deliveries after `onset`."""
     end = onset
     for _ in range(_MIN_TRIAL_DELIVERY_COUNT):
         end = int(stops.searchsorted(stops[min(end, len(stops) - 1)], "right"))
-    return max(end, onset + SLOTS_PER_DAY)
+    return end
 
 
 def _summarize_trials(name: str, trials: list[Trial], gaps: dict[Gap, str]) -> Sensitivity:

@@ -50,6 +50,8 @@ class Trial(msgspec.Struct, frozen=True):
 
     rate: float
     started_at: int
+    duration_seconds: int
+    """The time in which it had to be caught."""
     delay_seconds: int | None
     """Until the bank is flagged. None if the fault is missed."""
     diagnosis: FaultKind | None
@@ -70,13 +72,15 @@ def run_trials(checkpoint: Path, name: str, stops: Int64Array, started_at: int) 
         started_at: The Unix time of the checkpoint.
     """
     trials, true_graph = [], open_shared_graph(checkpoint.parent)
+    duration = SLOT_SECONDS * (len(stops) - 1)
     for rate in FAULTS[name].rates:
-        graph, trial = open_shared_graph(checkpoint.parent), Trial(rate, started_at, None, None)
+        graph = open_shared_graph(checkpoint.parent)
+        trial = Trial(rate, started_at, duration, None, None)
         run: Run = load_checkpoint(checkpoint, graph)
         run.bank.unindexed_start = int(stops[0])
         for step, stop in enumerate(_write_faulty_rows(graph, true_graph, name, rate, stops), 1):
             if diagnosis := run.run_round(stop).diagnosis:
-                trial = Trial(rate, started_at, SLOT_SECONDS * step, diagnosis.kind)
+                trial = Trial(rate, started_at, duration, SLOT_SECONDS * step, diagnosis.kind)
                 break
         trials.append(trial)
         if trial.delay_seconds is None:

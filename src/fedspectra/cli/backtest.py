@@ -65,16 +65,13 @@ def backtest_bank(
 def _format_backtest(backtest: "Backtest", output: Path) -> str:
     from fedspectra.backtest.report import (
         NO_TRIALS,
-        OWN_TABLE_NOTE,
+        describe_replay,
         describe_sensitivity,
         list_advice,
     )
-    from fedspectra.detection.incident_reports import format_time
 
     lines = [
-        f"Replayed {backtest.transfer_count:,} transfers of {backtest.account_count:,} accounts, "
-        f"from {format_time(backtest.replayed_from)} to {format_time(backtest.replayed_until)} "
-        "bank time. Earlier rows form the baseline.",
+        textwrap.fill(describe_replay(backtest), 100),
         "",
         format_incidents(backtest.incidents),
         "",
@@ -85,4 +82,4 @@ def _format_backtest(backtest: "Backtest", output: Path) -> str:
     for advice, faults in list_advice(backtest).items():
         text = f"{advice} For: {', '.join(faults)}."
         lines.append(textwrap.fill(text, 100, initial_indent="- ", subsequent_indent="  "))
-    return "\n".join([*lines, "", OWN_TABLE_NOTE, f"Report: {output}"])
+    return "\n".join([*lines, "", f"Report: {output}"])
