@@ -51,9 +51,9 @@ def describe_sensitivity(result: Sensitivity) -> str:
     rates = FAULTS[result.fault].rates
     if result.smallest_rate is None or result.delay_seconds is None:
         delays = [each.delay_seconds for each in result.trials if each.rate == rates[0]]
-        duration = min(each.duration_seconds for each in result.trials)
+        duration = format_delay(min(each.duration_seconds for each in result.trials))
         caught_count = sum(delay is not None for delay in delays)
-        return f"at {rates[0]:.0%} in {caught_count} of {len(delays)} trials of {format_delay(duration)}"
+        return f"at {rates[0]:.0%} in {caught_count} of {len(delays)} trials of {duration}"
     prefix = f"from {result.smallest_rate:.0%}, " if len(rates) > 1 else ""
     return f"{prefix}after {format_delay(result.delay_seconds)}"
 
