@@ -42,7 +42,9 @@ def read_bank_status(config: ClientConfig) -> BankStatus:
         bank_id=read_kit(config.kit_directory, "bank").name,
         is_running=is_running,
         problems=health.list_problems() if is_running else [*health.input_problems],
-        model_warnings=[*filter(None, (health.model_problem, health.hold and health.hold.message))],
+        model_warnings=[
+            *filter(None, (health.model_problem, health.hold.message if health.hold else None))
+        ],
         model_version=saved.version if saved else None,
         version_received_at=health.version_received_at if saved else None,
         scoring_version=health.scoring_version,

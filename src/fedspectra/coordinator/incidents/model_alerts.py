@@ -25,6 +25,8 @@ class ModelAlerts:
     def __init__(self, chain: VersionChain) -> None:
         self._chain, self._version = chain, -1
         self._auprcs: deque[float] = deque(maxlen=_HISTORY_LENGTH)
+        self._usual_auprc = 0.0
+        """The lower quartile. During an alert, the fall would soon be that of a short history."""
         self._onsets: dict[str, int] = {}
         """By alert: the latest version when it began."""
 
@@ -34,9 +36,10 @@ class ModelAlerts:
             await self._read_versions()
         texts, auprcs = {}, [*self._auprcs]
         if len(auprcs) > 2 * _RECENT_COUNT:
-            # With few held-out labels, healthy versions differ by a factor of 5.
-            usual = statistics.quantiles(auprcs[:-_RECENT_COUNT])[0]
-            recent = statistics.fmean(auprcs[-_RECENT_COUNT:])
+            if "validation-fallen" not in self._onsets or len(auprcs) == _HISTORY_LENGTH:
+                # With few held-out labels, healthy versions differ by a factor of 5.
+                self._usual_auprc = statistics.quantiles(auprcs[:-_RECENT_COUNT])[0]
+            recent, usual = statistics.fmean(auprcs[-_RECENT_COUNT:]), self._usual_auprc
             if recent < _MIN_VALIDATION_FACTOR * usual:
                 texts["validation-fallen"] = (
                     f"The validation AUPRC has fallen from {usual:.3f} to {recent:.3f}."
