@@ -85,6 +85,23 @@ def test_update_survives_a_change_of_input_options(bank, options):
         assert not read_conflict_ids(bank.store)
 
 
+@pytest.mark.parametrize(
+    ("names", "has_conflict"), [("za", True), ("az", True), ("12", False), ("zam", True)]
+)
+def test_equal_updates_that_differ_in_a_new_feature_keep_the_latest(bank, names, has_conflict):
+    source = replace(bank.source, accounts=bank.directory / "rows", account_updates=True)
+    source.accounts.mkdir()
+    for index, name in enumerate(names):
+        rows = pl.DataFrame({"account_id": [2], "x": 1.0, "y": float(index)})
+        rows.write_parquet(source.accounts / f"{name}.parquet")
+        bank.store.ingest(replace(source, features=("x",)))
+
+    graph = bank.store.ingest(replace(source, features=("x", "y")))
+
+    assert graph.features.tolist() == [[1, len(names) - 1]]
+    assert read_conflict_ids(bank.store) == ({2} if has_conflict else set())
+
+
 def test_appends_write_only_the_entries_of_their_ids(bank):
     files, directory = LabelFiles(bank), bank.store.directory / "row-order"
     files.deliver_part("export.csv", [(key, 0) for key in range(5000)])

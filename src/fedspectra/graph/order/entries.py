@@ -216,9 +216,15 @@ def rehash_entries(earlier: pl.DataFrame, rows: pl.DataFrame) -> pl.DataFrame:
 
     `rows` are from unchanged files, so their `part` and `row` identify the earlier entries.
     """
-    mapping = earlier.filter(IS_PRESENT).select("part", "row", old_hash="row_hash")
-    mapping = mapping.join(rows, ["part", "row"]).select("old_hash", "key", "row_hash", "value")
-    earlier = earlier.with_columns(old_hash="row_hash")
-    earlier = earlier.update(mapping.unique("old_hash"), on="old_hash").drop("old_hash")
+    new_columns = "key", "row_hash", "value"
+    earlier = earlier.with_row_index().with_columns(old_hash="row_hash")
+    mapping = earlier.filter(IS_PRESENT).drop(new_columns)
+    mapping = mapping.join(rows.select("part", "row", *new_columns), ["part", "row"])
+    latest = mapping.sort("arrival").unique("old_hash", keep="last")
+    earlier = earlier.update(latest.select("old_hash", *new_columns), on="old_hash")
+    # Equal rows can differ in a new feature. They then conflict, and the latest applies meanwhile.
+    mapping = mapping.with_columns(pl.col("is_stored") & is_among("row_hash", latest["row_hash"]))
+    earlier = earlier.update(mapping.select("index", "is_stored", *new_columns), on="index")
+    earlier = earlier.drop("index", "old_hash")
     earlier = earlier.with_columns(pl.sum("row_count").over("row_hash", "part"))
     return earlier.sort("is_stored", "row").unique(["row_hash", "part"], keep="last")

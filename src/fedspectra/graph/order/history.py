@@ -230,10 +230,12 @@ class RowHistory:
             digests = dict(entries.group_by("part").agg(pl.col("row_hash").bitwise_xor()).rows())
             revisions = {part.number: part.revision for part in parts}
             unchanged = [old for old in saved.parts if revisions.get(old.number) == old.revision]
-            rehashed = [old.number for old in unchanged if digests.get(old.number, 0) != old.digest]
-            if rehashed:
-                earlier = rehash_entries(earlier, rows.filter(is_among("part", rehashed)))
-            if (rehashed or saved.options != self._options) and len(unchanged) < len(saved.parts):
+            if is_rehashed := any(digests.get(old.number, 0) != old.digest for old in unchanged):
+                is_unchanged = is_among("part", [old.number for old in unchanged])
+                earlier = rehash_entries(earlier, rows.filter(is_unchanged))
+            if (is_rehashed or saved.options != self._options) and len(unchanged) < len(
+                saved.parts
+            ):
                 uncertain_parts = revisions.keys() - {old.number for old in unchanged}
         entries = add_arrivals(entries, earlier, arrival, int(time.time()))
         if not kept:
