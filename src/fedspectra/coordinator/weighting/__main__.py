@@ -31,7 +31,7 @@ from fedspectra.weighting.weights import ScoredContribution
 
 _COLLECTION_THRESHOLD = 5_000_000
 """Above the objects of a round, so that the cycle collector runs between rounds."""
-_MIN_FORKED_COUNT = 250
+_MIN_FORKED_COUNT = 125
 """So many updates take several times as long to score as a fork does."""
 _MAX_PROCESS_COUNT = min(len(os.sched_getaffinity(0)), 4)
 _SCORES_DECODER = msgspec.json.Decoder(tuple[list[ScoredContribution], set[str]])
