@@ -83,6 +83,7 @@ later one replaced. [Targets](targets.md) has each target beside its measurement
 - [Transactions compare tokens, not revision numbers](guard-tokens.md)
 - [Replacing keys](key-replacement.md)
 - [Proofs of a loss, and starts that cannot rule one out](lost-versions.md)
+- [Demoting a silent voter](demotion.md)
 - [Running beside one release only](one-release-upgrades.md)
 - [A year of versions on a replica's disk](packs.md)
 - [Changing the replicas of a running consortium](replica-changes.md)

@@ -89,6 +89,10 @@ async def wait_for_entry(cluster, condition):
     async with asyncio.timeout(240):
         while True:
             version += 1
+            # The first training may compile the kernels, and outlast one long poll.
+            path = f"/v1/versions/next/header?after={version - 1}"
+            while (await cluster.request("operator", "GET", path)).status == 204:
+                pass
             (entry,) = (await cluster.wait_for_manifest(version)).contributors
             if condition(entry):
                 return entry
@@ -101,10 +105,13 @@ def is_from_standby(entry):
 async def test_standby_takes_over_an_open_incident_and_yields_again(cluster, files, machines):
     primary, standby = machines
     primary.start_client()
-    await wait_for_entry(cluster, bool)
+    first = await wait_for_entry(cluster, bool)
     standby.start_client("--standby")
     await wait_until(lambda: (standby.state / "scores.json").exists())
     await wait_until(lambda: load_directives(primary.state).has_standby)
+    for _ in range(3):  # The primary has learned of the standby, and renames no counted snapshot.
+        entry = await wait_for_entry(cluster, lambda entry: not is_from_standby(entry))
+        assert entry.snapshot_id == first.snapshot_id
     files.append_part(replayed_row_count=files.row_count // 2)
     opened = await wait_for_entry(cluster, lambda entry: entry.flagged)
     assert not is_from_standby(opened)

@@ -246,7 +246,7 @@ class Client:
         update = await self._counterparties.add_evidence(update, self.matching_timeout)
         update = await self._source_totals.add_evidence(update, self.matching_timeout)
         self._steps.start_step("compaction", self.graphs.compact_store)
-        report = self._snapshot_names.export_report(update.report, pinned.graph)
+        report = self._snapshot_names.export_report(update.report, pinned.graph, self._entry)
         return replace(update, report=report)
 
     def _import_version(self, model_version: ModelVersion) -> ModelVersion:

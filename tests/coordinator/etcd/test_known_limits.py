@@ -37,7 +37,7 @@ async def test_write_survives_two_rolled_back_disks(tmp_path):
 
 
 @expect_failure("K24: the restarted disk may be rolled back")
-def test_one_of_three_restarts_while_another_is_lost():
+def test_one_of_three_restarts_before_a_lost_one_is_demoted():
     data = create_data(10, epoch=0)
     statuses = {"0": create_status(data, is_active=True), "1": create_status(data)}
     assert (

@@ -30,8 +30,14 @@ class SnapshotNames:
         self._shared_ids: dict[str, str] = {}
         """By the id of each recently reported snapshot."""
 
-    def export_report(self, report: ScoreReport, graph: Graph) -> ScoreReport:
-        """Return `report`, which describes `graph`, with the names that both clients use."""
+    def export_report(
+        self, report: ScoreReport, graph: Graph, entry: Contributor | None = None
+    ) -> ScoreReport:
+        """Return `report`, which describes `graph`, with the names that both clients use.
+
+        A snapshot that the bank's latest `entry` has under its own id keeps that id, because it
+        would count again under another.
+        """
         if not self.is_shared:
             return report
         ids = self._shared_ids = dict([*self._shared_ids.items()][-_MAX_ID_COUNT:])
@@ -39,7 +45,9 @@ class SnapshotNames:
             # An export that repeats the previous one is a new window, and a fault.
             shared_id = self._compute_shared_id(graph)
             is_repeated, self._last_shared_id = shared_id == self._last_shared_id, shared_id
-            ids[report.snapshot_id] = report.snapshot_id if is_repeated else shared_id
+            is_published = entry is not None and entry.snapshot_id == report.snapshot_id
+            keeps_id = is_repeated or is_published
+            ids[report.snapshot_id] = report.snapshot_id if keeps_id else shared_id
         evidence = {
             source: replace(
                 each,
