@@ -155,7 +155,7 @@ def _raise_alarm(bank: BankState, name: str) -> None:
     ends = [each.ended_at for each in bank.incidents if each.ended_at and name in each.evidence]
     if ends and accumulator.started_at and STATISTICS[name].source == STREAM_SOURCE:
         slot_count = (accumulator.started_at - ends[-1]) / SLOT_SECONDS
-        if slot_count <= PARAMETERS.max_pause_slot_count:
+        if slot_count <= PARAMETERS.max_return_slot_count:
             accumulator = record_pause(accumulator, slot_count)
     bank.accumulators[name] = replace(accumulator, is_alarmed=True)
 

@@ -88,8 +88,10 @@ class StreamParameters(NamedTuple):
 
     # Pairs and accounts.
     min_cell_row_count: int = 50
-    min_cell_mean: float = 0.05
+    min_cell_mean: float = 0.15
     """The fewest rows from which a cell of the pair tests counts, and the floor of its mean."""
+    min_internal_row_count: int = 10
+    """The rows of each kind that the history needs for `internal_pairs`."""
     closing_error: float = 0.35
     """Their extra error beside closed hours, where payments have their own mix."""
     max_account_growth: float = 1.03
@@ -123,9 +125,12 @@ class StreamParameters(NamedTuple):
     max_median_id_gap: int = 40
     """Ids with a larger median difference are no counter."""
     max_id_gap_multiple: int = 8
-    """A difference counts as at most this multiple of the median."""
+    max_id_gap_share: float = 0.03
+    """A difference counts as at most that multiple of the median, or this share of its slot."""
     min_late_id_share: float = 0.01
     """Gaps are measured after the longest delay that this share of the ids has."""
+    max_late_id_share: float = 0.04
+    """More ids that fill measured gaps are a backfill, and widen the error no further."""
     batch_id_error: float = 0.2
     """The error per row of a batch, which may use ids in its own way."""
     late_row_penalty: float = 3.0

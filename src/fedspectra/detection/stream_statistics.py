@@ -43,6 +43,14 @@ REPEATED_REFERENCES = Statistic(
     advice="Check whether a backfill or a retry writes old rows again with a new timestamp.",
     min_error=0.01,
 )
+REPEATED_LEGS = Statistic(
+    name="repeated_legs",
+    meaning="Rows repeat one account, the amount and the timestamp of a row with another partner.",
+    kind="phantom",
+    advice="Check whether the join of debit and credit legs matches several rows.",
+    drift=0.75,
+    min_error=0.005,
+)
 FOREIGN_ROWS = Statistic(
     name="foreign_rows",
     meaning="Rows involve none of the bank's accounts.",
@@ -68,6 +76,14 @@ DORMANT_PAIRS = Statistic(
     threshold=8.0,
     drift=1.5,
     min_error=0.1,
+    has_common_mode=True,
+)
+INTERNAL_PAIRS = Statistic(
+    name="internal_pairs",
+    meaning="More rows than usual are between two own accounts that have no history together.",
+    kind="phantom",
+    advice=_JOIN_ADVICE,
+    min_error=0.01,
     has_common_mode=True,
 )
 DENSE_BLOCK = Statistic(
@@ -132,7 +148,7 @@ SILENT_ACCOUNTS = Statistic(
     threshold=1.5,
     drift=3.5,
     has_baseline=False,
-    backtest_margin=1.4,
+    backtest_margin=1.7,
     has_common_mode=True,
 )
 SILENT_BANKS = Statistic(
@@ -143,7 +159,7 @@ SILENT_BANKS = Statistic(
     threshold=1.5,
     drift=3.75,
     has_baseline=False,
-    backtest_margin=1.25,
+    backtest_margin=1.6,
     has_common_mode=True,
 )
 SILENT_CHANNELS = Statistic(

@@ -29,6 +29,8 @@ _MAX_JITTER = 900
 _MIN_DELIVERY_COUNT, _MIN_ROW_COUNT = 3, 5
 """What a series needs since the last live delivery to replace the live one."""
 _SAMPLE_COUNT = 5
+_MAX_UNMATCHED_COUNT = 12
+"""After more deliveries without a steady offset, the next one has not followed a jump."""
 
 
 class _Cluster(NamedTuple):
@@ -70,6 +72,8 @@ class OffsetTracker(msgspec.Struct, kw_only=True):
     """The most recently extended one is last."""
     jump_time: float | None = None
     """The data time of the last row before the last jump to another offset."""
+    unmatched_count: int = 0
+    """The deliveries since the last one with rows of `live`."""
     history_end: _Sample | None = None
     """The offset of the history's last row when the observation began. If the first appends were
     already shifted, their correction returns to it."""
@@ -115,6 +119,7 @@ class OffsetTracker(msgspec.Struct, kw_only=True):
                 self.others = [*others, series][-_MAX_SERIES_COUNT:]
         if arrived_at is None:
             return
+        self.unmatched_count = 0 if has_live_rows else self.unmatched_count + 1
         if has_live_rows:
             self.others = [each for each in self.others if each.samples]
             for each in self.others:
@@ -160,12 +165,13 @@ class OffsetTracker(msgspec.Struct, kw_only=True):
         if live := self.live:
             shift = _compute_offset(series) - _compute_offset(live)
             is_jump = shift * series.jump > 0 and not self._has_history_offset(series)
+            is_jump &= self.unmatched_count <= _MAX_UNMATCHED_COUNT
             if is_jump and not _is_zone_transition(live, series, shift, schedule):
                 self.jump_time = live.end
         if live or self._has_history_offset(series):
             self.history_end = None
         series.jump = 0.0
-        self.live, self.others = series, []
+        self.live, self.others, self.unmatched_count = series, [], 0
 
     def _has_history_offset(self, series: _Series) -> bool:
         """Return whether `series` has the offset of `history_end`, within a week of it."""

@@ -37,6 +37,8 @@ class Batch(NamedTuple):
     """The rows of the delivery that ends there, if one does."""
     start: float | None = None
     """Where its slots begin, unless they follow the scored ones."""
+    is_prompt: bool = False
+    """With dates only: whether it arrived too soon after the last one to span half a day."""
 
 
 class Backlog(NamedTuple):
@@ -138,6 +140,10 @@ class Arrivals(msgspec.Struct, kw_only=True):
             future = recent[recent > max([self.end, *ends])]
             is_candidate = len(future) == len(recent)
             self.unconfirmed_end = find_extent(future)[1] if is_candidate else None
+            # Earlier deliveries had live rows beside a backlog that began before any was observed.
+            later_counts = [np.sum(t > self.end + LATE_SECONDS) for t in (unscored_times, times)]
+            if later_counts[0] > 2 * later_counts[1] and recent[0] < self.end + period:
+                delay = max(delay, max([self.end, *ends]) - self.end)
         is_split = np.count_nonzero((times > self.last_start) & (times <= self.end - LATE_SECONDS))
         if is_split > _MIN_SPLIT_SHARE * self.last_row_count + _MIN_CLOCK_ROW_COUNT:
             self.split_until = self.end + _SPLIT_MEMORY_SECONDS

@@ -39,6 +39,7 @@ _SEGMENT_COUNT = 6
 _BLOCK_SLOT_COUNT = 6
 _SCALE_STEP = 1.03
 _MAX_DEVIATION = 10.0
+_MIN_VARIANCES = np.array([0.25 if each.is_rare_count else 1.0 for each in MEASURE_TYPES])
 
 
 class Deviations(NamedTuple):
@@ -56,7 +57,10 @@ class Deviations(NamedTuple):
 class Baseline(msgspec.Struct, frozen=True):
     """`[statistic, stratum]` arrays. The deviation of a slot is
 
-    (total - rate * exposure) / scale / sqrt(1 + sampling variance + (tolerance * exposure)^2).
+    (total - rate * exposure) / scale / sqrt(floor + sampling variance + (tolerance * exposure)^2).
+
+    The floor is 1. For a rare count it is a quarter of the numerator, from 0.25 to 1, which gives
+    the Poisson deviation `2 * sqrt(count)` of a few rows where none were expected.
     """
 
     rates: Float64Array
@@ -104,7 +108,7 @@ class Baseline(msgspec.Struct, frozen=True):
         A fault moves both strata, so one that has recently deviated much more is left out.
         `stratum_means`, `[statistic, stratum]`, has those recent deviations and is advanced.
         """
-        parameters = (self.rates, self.tolerances, self.scales)
+        parameters = (self.rates, self.tolerances, self.scales, _MIN_VARIANCES)
         moments = summaries["moments"].astype(np.float64)
         values, rates, errors, means = _standardize(*parameters, moments, stratum_means)
         return Deviations(values, rates, errors, means, summaries["ages"])
@@ -207,6 +211,7 @@ def _standardize(
     rates: Float64Array,
     tolerances: Float64Array,
     scales: Float64Array,
+    min_variances: Float64Array,
     moments: Float64Array,
     stratum_means: Float64Array,
 ) -> Float64Array:
@@ -234,7 +239,8 @@ def _standardize(
                     spread += tolerances[index, stratum] * sums[1]
                     mean = max(mean, means[stratum])
             if exposure > 0:
-                error = scales[index] * math.sqrt(1 + variance + spread**2)
+                floor = min(max(residual / 4, min_variances[index]), 1.0)
+                error = scales[index] * math.sqrt(floor + variance + spread**2)
                 results[0, slot, index] = residual / error
                 results[1, slot, index] = residual / exposure
                 results[2, slot, index] = error / exposure

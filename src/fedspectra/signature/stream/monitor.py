@@ -13,7 +13,7 @@ from fedspectra.detection.stream_statistics import SILENT_ACCOUNTS
 from fedspectra.graph.version import Graph
 from fedspectra.protocol.evidence import SLOT_SECONDS, SLOTS_PER_DAY, FeedStatus, Interval
 from fedspectra.protocol.incident import Incident
-from fedspectra.signature.feed.gaps import RowActivity
+from fedspectra.signature.feed.gaps import MAX_SHORT_GAP, RowActivity
 from fedspectra.signature.feed.schedule import NO_OBSERVATION, FeedObservation
 from fedspectra.signature.stream.arrivals import Arrivals, Batch
 from fedspectra.signature.stream.baseline import MIN_HISTORY_SLOT_COUNT, find_healthy_slots
@@ -314,7 +314,10 @@ class StreamMonitor:
 
         `row_count` is that of `add_sample`. Without times, lateness is measured in rows.
         """
-        rows, batch = self._unscored, Batch(math.inf, row_count)
+        last_arrived_at = self.state.timing.deliveries.delivered_at or math.inf
+        elapsed = (self.observation.arrived_at or 0) - last_arrived_at
+        is_prompt = _MIN_SLOT_SECONDS <= elapsed <= MAX_SHORT_GAP
+        rows, batch = self._unscored, Batch(math.inf, row_count, is_prompt=is_prompt)
         if not (scored := score_batch(self.state, self._reader, graph, rows, batch, incidents)):
             self.state.held_row_count += row_count or 0
             return []

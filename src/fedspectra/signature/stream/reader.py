@@ -7,10 +7,11 @@ from typing import Any, NamedTuple, Self
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.arrays import BoolArray, Float64Array
+from fedspectra.arrays import BoolArray, Float64Array, Int64Array
 from fedspectra.graph.transfers import ALL_COLUMNS, ROUTING_COLUMNS
 from fedspectra.graph.version import Graph
 from fedspectra.protocol.evidence import SLOT_SECONDS, SLOTS_PER_DAY
+from fedspectra.signature.stream.arrivals import Batch
 from fedspectra.signature.stream.reloads import remove_copies
 from fedspectra.signature.stream.rows import RowIndex, Rows
 from fedspectra.signature.stream.sample import Sample, draw_sample, read_sample
@@ -105,6 +106,8 @@ class History(NamedTuple):
     later_rows: UnscoredRows
     end: float
     """The time of its last rows that are not future-dated."""
+    later_ids: Int64Array
+    """The transfer ids of `later_rows`."""
 
 
 class RowReader:
@@ -148,7 +151,7 @@ class RowReader:
         unscored = self.estimate_times(sample, float(np.median(probed_times)))
         times, is_scored = unscored.times, np.ones(len(unscored.times), np.bool_)
         if self.plan.is_date_only:
-            slots = self._assign_slots(sample, times, None, math.inf)
+            slots = self._assign_slots(sample, times, None, Batch(math.inf))
             end = slots.clock.time
             if clock:
                 # Copies are found by their distance in slots from the next deliveries.
@@ -162,22 +165,23 @@ class RowReader:
             if not (sample := sample.select_rows(is_scored)).has_sampled_pair.any():
                 return None
             first = Clock(min(first_time, scored_end))
-            slots = self._assign_slots(sample, times[is_scored], first, scored_end)
+            slots = self._assign_slots(sample, times[is_scored], first, Batch(scored_end))
         rows = self.index.add_rows(graph, sample, slots, frozen_at)
-        return History(sample, rows, unscored.select_rows(~is_scored), end)
+        later = unscored.select_rows(~is_scored)
+        return History(sample, rows, later, end, read_ids(graph, later.rows))
 
     def read_batch(
-        self, graph: Graph, batch: UnscoredRows, clock: Clock, end: float, frozen_at: float
+        self, graph: Graph, rows: UnscoredRows, clock: Clock, batch: Batch, frozen_at: float
     ) -> tuple[Sample, Rows] | None:
-        """Index `batch` in the slots from `clock` to `end`. Return None if no pair is sampled.
+        """Index `rows` in the slots of `batch`, from `clock` on. Return None if none is sampled.
 
         `index.roll_back` undoes it. Pairs are not learned from the time `frozen_at` on.
         """
         self.index.begin_transaction()
-        sample = self._remove_new_columns(read_sample(graph, batch.rows, self.plan.stride))
+        sample = self._remove_new_columns(read_sample(graph, rows.rows, self.plan.stride))
         if not sample.has_sampled_pair.any():
             return None
-        slots = self._assign_slots(sample, batch.times, clock, end)
+        slots = self._assign_slots(sample, rows.times, clock, batch)
         return sample, self.index.add_rows(graph, sample, slots, frozen_at)
 
     def read_future_rows(
@@ -213,13 +217,14 @@ class RowReader:
         return replace(sample, transfers=replace(sample.transfers, **absent))
 
     def _assign_slots(
-        self, sample: Sample, times: Float64Array, clock: Clock | None, end: float
+        self, sample: Sample, times: Float64Array, clock: Clock | None, batch: Batch
     ) -> Slots:
         if self.plan.is_date_only:
             rows_per_slot = self.plan.rows_per_slot / float(sample.has_sampled_pair.mean())
-            return assign_dated_slots(times, clock, rows_per_slot)
+            return assign_dated_slots(times, clock, rows_per_slot, batch.is_prompt)
         assert clock is not None and sample.transfers.timestamp is not None
-        return assign_timed_slots(times, has_time_of_day(sample.transfers.timestamp), clock, end)
+        is_timed = has_time_of_day(sample.transfers.timestamp)
+        return assign_timed_slots(times, is_timed, clock, batch.end)
 
 
 def _has_day_before(times: Float64Array, time: float) -> bool:
@@ -230,6 +235,12 @@ def _has_day_before(times: Float64Array, time: float) -> bool:
 def describe_columns(graph: Graph) -> tuple[str, ...]:
     """Return the kind of `graph`'s timestamps and the names of its optional columns."""
     return (str(graph.time_kind), *filter(graph.has_column, ALL_COLUMNS + ROUTING_COLUMNS))
+
+
+def read_ids(graph: Graph, rows: NDArray[np.uint32]) -> Int64Array:
+    """Return the transfer ids of `rows`, or none if `graph` has no such column."""
+    keys = graph.read_transfers(rows, ("transfer_key",)).transfer_key if len(rows) else None
+    return np.empty(0, np.int64) if keys is None else keys.view(np.int64)
 
 
 def probe_times(graph: Graph, start: int, stop: int) -> Float64Array:

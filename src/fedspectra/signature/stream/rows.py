@@ -44,6 +44,8 @@ class Rows:
     copy_counts: Float64Array
     """Number of such rows in about the last day."""
     has_repeated_id: BoolArray
+    has_repeated_leg: BoolArray
+    """Whether a row of the last slot has one of its accounts, its amount and its timestamp."""
     has_lookback: BoolArray
     """Whether a whole lookback precedes the row, which the next three fields need."""
     is_new_pair: BoolArray
@@ -104,6 +106,7 @@ class RowIndex:
         self._pairs = DecayingCounter(lookback, lookback)
         self._copies = DecayingCounter(lookback, DAY_SECONDS)
         self._ids = DecayingCounter(lookback * graph.has_column("transfer_key"), DAY_SECONDS)
+        self._legs = DecayingCounter(32 * rows_per_slot, SLOT_SECONDS)
         self._activities = DecayingCounter(
             1.5 * min(lookback, graph.node_count), lookback / HORIZON
         )
@@ -167,6 +170,12 @@ class RowIndex:
             )
             copy_delays[is_moved], has_repeated_id[is_moved] = np.inf, False
 
+        leg_keys = np.column_stack(
+            [hash_columns(each, transfers.amount, transfers.timestamp) for each in endpoint_keys.T]
+        )
+        leg_delays = self._legs.add_keys(leg_keys.ravel(), times.repeat(2))[0].reshape(-1, 2)
+        has_legs = (transfers.src != transfers.dst) & (transfers.amount is not None)
+
         slot_indices = slots.indices[is_sampled]
         is_learned = (slots.edges[1:] < frozen_at)[slot_indices]
         is_counted = is_learned & ~is_backfill & ~has_repeated_id & (copy_delays > SLOT_SECONDS)
@@ -205,6 +214,7 @@ class RowIndex:
             copy_delays=copy_delays,
             copy_counts=copy_counts,
             has_repeated_id=has_repeated_id,
+            has_repeated_leg=has_legs & ~_holds_for_both(leg_delays > SLOT_SECONDS),
             has_lookback=positions > self._lookback,
             is_new_pair=pair_distances > self._lookback,
             has_known_reverse=distances[1::2] <= self._lookback,

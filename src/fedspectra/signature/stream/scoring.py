@@ -15,7 +15,7 @@ from fedspectra.protocol.incident import Incident
 from fedspectra.signature.stream.arrivals import Batch
 from fedspectra.signature.stream.baseline import Deviations, create_summaries
 from fedspectra.signature.stream.measures import MEASURE_TYPES, STATISTIC_INDICES, STATISTICS
-from fedspectra.signature.stream.reader import RowReader, UnscoredRows
+from fedspectra.signature.stream.reader import RowReader, UnscoredRows, read_ids
 from fedspectra.signature.stream.report import create_intervals, predict_alarms
 from fedspectra.signature.stream.rows import Rows
 from fedspectra.signature.stream.slots import LATE_SECONDS
@@ -118,7 +118,7 @@ def score_batch(
     future_rows = None
     if future is not None and len(future.rows):
         future_rows = reader.read_future_rows(graph, future, state.clock, frozen_at)
-    if not (result := reader.read_batch(graph, unscored, state.clock, batch.end, frozen_at)):
+    if not (result := reader.read_batch(graph, unscored, state.clock, batch, frozen_at)):
         return None
     (sample, rows), state = result, copy.copy(state)
     state.profile = profile = state.profile.copy()
@@ -126,11 +126,8 @@ def score_batch(
     conditions = describe_conditions(incidents, state.plan, state.clock.time)._replace(
         has_new_accounts=graph.account_count > PARAMETERS.max_account_growth * state.account_count,
         delivered_row_count=batch.row_count,
+        waiting_ids=read_ids(graph, waiting_rows),
     )
-    if len(waiting_rows):
-        keys = graph.read_transfers(waiting_rows, ("transfer_key",)).transfer_key
-        if keys is not None:
-            conditions = conditions._replace(waiting_ids=keys.view(np.int64))
     features = profile.describe_slots(
         sample, rows, conditions, np.zeros(rows.slots.count, np.bool_)
     )

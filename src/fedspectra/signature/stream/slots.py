@@ -86,16 +86,19 @@ def assign_timed_slots(times: Float64Array, is_timed: BoolArray, clock: Clock, e
     )
 
 
-def assign_dated_slots(dates: Float64Array, clock: Clock | None, rows_per_slot: float) -> Slots:
+def assign_dated_slots(
+    dates: Float64Array, clock: Clock | None, rows_per_slot: float, is_prompt: bool = False
+) -> Slots:
     """Cut rows that have only a date into as many slots as a delivery usually spans.
 
     A history, or the rows of more than half a day, are cut into slots of `rows_per_slot` rows.
+    If the delivery `is_prompt`, so many rows are a surge instead.
     """
     order = np.argsort(dates, kind="stable")
     median = float(dates[order[len(dates) // 2]])
     count = min(round(len(dates) / rows_per_slot), MAX_SLOT_COUNT)
     delivery_count, size = (clock.delivery_count, clock.delivery_size) if clock else (0, 1.0)
-    if clock and count <= SLOTS_PER_DAY // 2:
+    if clock and (is_prompt or count <= SLOTS_PER_DAY // 2):
         delivery_count += 1
         size *= (len(dates) / rows_per_slot / size) ** (1 / min(delivery_count + 1, SLOTS_PER_DAY))
         is_initial = delivery_count * size < SLOTS_PER_DAY

@@ -13,6 +13,7 @@ from fedspectra.detection.incidents import compute_faulty_share, get_open_incide
 from fedspectra.detection.stream_statistics import (
     DENSE_BLOCK,
     DORMANT_PAIRS,
+    INTERNAL_PAIRS,
     NEW_PAIRS,
     REVERSED_PAIRS,
     REVERSED_ROLES,
@@ -82,6 +83,7 @@ class MonitorState(msgspec.Struct, kw_only=True):
             alarms=incident.evidence if incident else (),
             onset=(incident.started_at if incident else None) or -math.inf,
             accepted_kinds={each.kind for each in incidents if each.is_accepted},
+            waiting_ids=history.later_ids,
         )
         profile, features = Profile.fit(history, plan, conditions, is_healthy)
         summaries = create_summaries(rows, profile.measure_slots(features))
@@ -160,7 +162,9 @@ def find_freeze_time(incidents: Sequence[Incident]) -> float:
     incident = get_open_incident(incidents)
     if incident is None or DENSE_BLOCK.name in (names := incident.evidence.keys()):
         return math.inf
-    has_new_pairs = incident.kind == "phantom" or names & {NEW_PAIRS.name, DORMANT_PAIRS.name}
+    has_new_pairs = incident.kind == "phantom" or any(
+        each.name in names for each in (NEW_PAIRS, DORMANT_PAIRS, INTERNAL_PAIRS)
+    )
     if has_new_pairs or (REVERSED_PAIRS.name in names and REVERSED_ROLES.name not in names):
         return incident.started_at or math.inf
     return math.inf

@@ -13,10 +13,16 @@ from fedspectra.signature.stream.measures.copies import (
     IdenticalRows,
     NearCopies,
     RepeatedIds,
+    RepeatedLegs,
     RepeatedReferences,
 )
 from fedspectra.signature.stream.measures.gaps import IdGaps, TimeGaps
-from fedspectra.signature.stream.measures.pairs import DormantPairs, NewPairs, ReversedPairs
+from fedspectra.signature.stream.measures.pairs import (
+    DormantPairs,
+    InternalPairs,
+    NewPairs,
+    ReversedPairs,
+)
 from fedspectra.signature.stream.measures.values import ForeignRows, ScaledAmounts
 from fedspectra.signature.stream.measures.volume import MissingBacklog, OneWayFlow, Thinning, Volume
 
@@ -25,9 +31,11 @@ AnyMeasure = (
     | IdenticalRows
     | NearCopies
     | RepeatedReferences
+    | RepeatedLegs
     | ForeignRows
     | NewPairs
     | DormantPairs
+    | InternalPairs
     | DenseBlock
     | IdGaps
     | TimeGaps

@@ -107,6 +107,8 @@ class Measure(msgspec.Struct, kw_only=True, tag=True):
     """Whether it also counts future-dated rows, at their delivery. It then assigns no field."""
     is_delivery_defect: ClassVar[bool] = False
     """Whether its fault can affect only one slot of each long delivery, such as the first."""
+    is_rare_count: ClassVar[bool] = False
+    """Whether its total counts rows that most healthy slots lack, so that one row is evidence."""
     min_rate: ClassVar[float] = -np.inf
     """The lowest rate that counts as usual."""
     backtest_proxy: ClassVar[Statistic | None] = None

@@ -19,6 +19,7 @@ class _CopyMeasure(Measure):
     min_row_count = 2  # A share of copies says nothing about accounts or amounts.
     tests_future_rows = True
     is_delivery_defect = True
+    is_rare_count = True
 
 
 class RepeatedIds(_CopyMeasure):
@@ -100,6 +101,24 @@ class RepeatedReferences(_CopyMeasure):
             rows.copy_counts < PARAMETERS.max_copy_count
         )
         return Moments(rows.sum_by_slot(is_copy & is_tested), rows.sum_by_slot(is_tested))
+
+
+class RepeatedLegs(_CopyMeasure):
+    """Counts the rows that a 1:n join or a contra entry has added beside a true row.
+
+    A batch books equal amounts of one account at one instant too, so only ordinary rows count.
+    """
+
+    statistic = stream_statistics.REPEATED_LEGS
+
+    def measure_slots(self, slots: SlotFeatures) -> Moments | None:
+        rows = slots.rows
+        if rows.transfers.amount is None and not self.is_alarmed(slots):
+            return None
+        total = rows.sum_by_slot(rows.has_repeated_leg & rows.is_ordinary)
+        exposure = rows.sum_by_slot(rows.is_ordinary)
+        errors = PARAMETERS.batch_copy_share * np.minimum(slots.traffic.surges, 1) * exposure
+        return Moments(total, exposure, errors**2)
 
 
 def _select_ceiling(history: SlotFeatures, ceiling: float) -> float | None:

@@ -22,7 +22,7 @@ _MAX_DELAY = 8
 _KEPT_SLOT_COUNT = 2 * _MAX_DELAY
 _MIN_KEPT_ID_COUNT = 4096
 """The recent ids are those of `_KEPT_SLOT_COUNT` slots, and at least this many."""
-_LATENESS_MEMORY = 0.99
+_LATENESS_MEMORY, _FILL_MEMORY = 0.99, 0.997
 _CONTEXT_COUNT = 40
 """Distinct timestamps on each side of a time gap from which the local rate is estimated."""
 _CLEAR_GAP_RATIO = 8.0
@@ -41,9 +41,10 @@ class IdGaps(Measure):
 
     statistic = stream_statistics.ID_GAPS
     min_row_count = MIN_ROW_COUNT
+    is_rare_count = True
     min_rate = 0.0  # Late ids make a history's total negative, and a complete counter is no fault.
 
-    max_gap: float = math.inf
+    max_gap: float = float(1 << ID_BLOCK_BITS)
     """A larger gap counts as this one, because it may be a jump of the counter."""
     mean_gap: float = 1.0
     gap_variance: float = 0.0
@@ -55,8 +56,13 @@ class IdGaps(Measure):
     """Per id: the slots since it arrived."""
     pending_ids: Int64Array = msgspec.field(default_factory=lambda: np.empty(0, np.int64))
     """Those of `ids` whose gap is still to be measured."""
+    waiting_ids: Int64Array = msgspec.field(default_factory=lambda: np.empty(0, np.int64))
+    """The last `Conditions.waiting_ids`. They have left no gap, so they fill none."""
     late_counts: Float64Array = msgspec.field(default_factory=lambda: np.zeros(_MAX_DELAY))
     """Decaying counts of ids, by the slots that they arrived after the next higher id."""
+    filled_count: float = 0.0
+    measured_count: float = 0.0
+    """Decaying counts of the ids that have filled a measured gap, and of all measured ids."""
 
     @classmethod
     def fit(cls, history: SlotFeatures) -> Self | None:
@@ -77,26 +83,36 @@ class IdGaps(Measure):
         )
 
     def reset_runs(self) -> None:
-        self.ids = self.ages = self.pending_ids = self.ids[:0]
+        self.ids = self.ages = self.pending_ids = self.waiting_ids = self.ids[:0]
 
     def measure_slots(self, slots: SlotFeatures) -> Moments | None:
         slot_indices, gaps, filled_counts = self._measure_gaps(slots)
-        gap_sums = np.bincount(slot_indices, gaps.clip(max=self.max_gap), len(filled_counts))
         counts = np.bincount(slot_indices, minlength=len(filled_counts)).astype(np.float64)
-        variance = counts * self.gap_variance / self.mean_gap**2 + filled_counts**2
-        variance += (PARAMETERS.batch_id_error * np.maximum(counts - self.batch_row_count, 0)) ** 2
+        max_gaps = np.maximum(self.max_gap, PARAMETERS.max_id_gap_share * self.mean_gap * counts)
+        gap_sums = np.bincount(slot_indices, gaps.clip(max=max_gaps[slot_indices]), len(counts))
         missing_counts = gap_sums / self.mean_gap - counts - filled_counts
         # Ids go missing in runs, such as those of one rejected file.
-        return Moments(missing_counts, counts, variance + np.maximum(missing_counts, 0))
+        variance = counts * self.gap_variance / self.mean_gap**2 + np.maximum(missing_counts, 0) / 2
+        variance += (PARAMETERS.batch_id_error * np.maximum(counts - self.batch_row_count, 0)) ** 2
+        # Routinely late rows leave gaps for hours, and those of a batch do so all at once.
+        late_share = self.filled_count / (self.measured_count + 1)
+        late_counts = min(late_share, PARAMETERS.max_late_id_share) * counts
+        variance += filled_counts**2 + late_counts + (2 * late_counts) ** 2
+        if not slots.is_healthy.any():  # A history has no late ids.
+            self.filled_count = _FILL_MEMORY * self.filled_count + float(filled_counts.sum())
+            self.measured_count = _FILL_MEMORY * self.measured_count + float(counts.sum())
+        return Moments(missing_counts, counts, variance)
 
     def _measure_gaps(self, slots: SlotFeatures) -> tuple[Int64Array, Int64Array, Float64Array]:
         """Add the ids of `slots`. Return the slot and the size of each gap that became due, and
         each slot's number of ids in gaps that had been measured.
 
-        A counter may wrap, so a history is added in chunks of the size of the recent ids.
+        If ids recur, the counter may wrap, and a history is added in chunks like the recent ids.
         """
         (ids, slot_indices, is_current), slot_count = _list_ids(slots), slots.rows.slots.count
         offsets, bounds = slot_indices.searchsorted(np.arange(slot_count + 1)), [0]
+        if slot_count <= _KEPT_SLOT_COUNT or len(np.unique(ids)) >= 0.999 * len(ids):
+            bounds.append(slot_count)
         while (first := bounds[-1]) < slot_count:
             stop = int(offsets.searchsorted(offsets[first] + _MIN_KEPT_ID_COUNT))
             bounds.append(min(max(stop, first + _KEPT_SLOT_COUNT), slot_count))
@@ -107,10 +123,15 @@ class IdGaps(Measure):
             rows = slice(offsets[first], offsets[stop])
             later_ids = np.append(ids[rows.stop : offsets[next_stop]], slots.conditions.waiting_ids)
             filled_counts[first] = self._count_filling_ids(ids[rows], is_current[rows])
+            new_ages = stop - 1 - slot_indices[rows]
+            if slots.traffic.forecast is None:
+                # The slots of a large delivery of dates take no time, in which late ids could come.
+                new_ages = np.maximum(new_ages - min(slot_count // 4, _MAX_DELAY**2), 0)
             ages, gaps = self._add_ids(
-                ids[rows], stop - 1 - slot_indices[rows], is_current[rows], later_ids, stop - first
+                ids[rows], new_ages, is_current[rows], later_ids, stop - first
             )
             results.append([np.maximum(stop - 1 - ages, first), gaps])
+        self.waiting_ids = slots.conditions.waiting_ids
         due_slots, gaps = np.concatenate(results, axis=1)
         return due_slots, gaps, filled_counts
 
@@ -142,12 +163,15 @@ class IdGaps(Measure):
         delay = 1 + int(np.flatnonzero(is_common).max(initial=0))
         is_due = is_pending & (ages >= delay) & (gaps > 0)
 
-        max_age = int(np.bincount(ages).cumsum().searchsorted(_MIN_KEPT_ID_COUNT))
-        is_kept = ages < max(_KEPT_SLOT_COUNT, max_age + 1)
+        # A late id of a date is current, but the other ids of its block may be forgotten.
+        blocks = ids >> ID_BLOCK_BITS
+        block_indices = np.cumsum(np.diff(blocks, prepend=blocks[:1]) > 0)
+        gaps *= (np.bincount(block_indices, gaps - self.max_gap * (gaps > 0)) <= 0)[block_indices]
+
+        max_age = max(np.bincount(ages).cumsum().searchsorted(_MIN_KEPT_ID_COUNT), _KEPT_SLOT_COUNT)
         self.pending_ids = ids[is_pending & (ages < delay)]
         # The ids of a backlog alternate with those of live rows, which are hours later.
-        unmeasured_blocks = np.unique(np.append(later_ids, self.pending_ids) >> ID_BLOCK_BITS)
-        is_kept[~is_kept] = np.isin(ids[~is_kept] >> ID_BLOCK_BITS, unmeasured_blocks)
+        is_kept = np.isin(blocks, np.append(later_ids, ids[ages <= max_age]) >> ID_BLOCK_BITS)
         self.ids, self.ages = ids[is_kept], ages[is_kept]
         return ages[is_due] - delay, gaps[is_due]
 
@@ -166,6 +190,7 @@ class IdGaps(Measure):
         is_measured = np.append(~self._find_pending_ids(), False)[successors]
         is_in_gap = np.append(_compute_gaps(self.ids) > 0, False)[successors]
         is_known = np.append(self.ids, 0)[successors] == new_ids
+        is_known |= np.isin(new_ids, self.waiting_ids)
         return int(np.count_nonzero(is_measured & (is_in_gap | ~is_current) & ~is_known))
 
 

@@ -58,18 +58,7 @@ class _NoveltyMeasure(Measure):
         total = slots.sum_by_stratum(is_used, weights[cells] * (values - self.means[cells]))
         exposure = slots.sum_by_stratum(is_used, effects[cells])
         variance = slots.sum_by_stratum(is_used, (weights**2 * self.variances)[cells])
-        # A batch of monthly payments has pairs that are older than the lookback.
-        rate_errors = 2 * slots.traffic.surges
-        if forecast := slots.traffic.forecast:
-            rate_errors = np.maximum(
-                rate_errors, PARAMETERS.closing_error * forecast.is_near_closed
-            )
-        errors = np.minimum(rate_errors * exposure, np.abs(total) / _SURGE_DEVIATION)
-        share = slots.conditions.faulty_lookback_share
-        if is_distorted := share > PARAMETERS.max_faulty_lookback_share:
-            # True pairs that a fault has kept out of the lookback look new when they return.
-            total = total - np.clip(total, 0, max_distortion * share * exposure)
-        return Moments(total, exposure, variance + errors**2, is_reference=not is_distorted)
+        return _create_novelty_moments(slots, total, exposure, variance, max_distortion)
 
     @staticmethod
     def _compute_values(slots: SlotFeatures) -> tuple[Float64Array, NDArray[np.intp]]:
@@ -115,6 +104,58 @@ class DormantPairs(_NoveltyMeasure):
         return np.sign(weights), 4.0  # An invented row has about twice the mean value.
 
 
+class InternalPairs(Measure):
+    """Sums the unknown pairs of own accounts, which no counterparty sees, as `DormantPairs` does.
+
+    The same customers also pay other banks, and own accounts that they know. A phantom raises the
+    sum relative to both, whereas an interbank outage or a drop changes only the first.
+    """
+
+    statistic = stream_statistics.INTERNAL_PAIRS
+    min_routine_row_count = MIN_ROW_COUNT
+
+    ratios: Float64Array
+    """`[2, stratum, 1]`: the usual sum per outbound row, and per known internal row."""
+    weight: float
+    """The mean of a row's value, weighted by that value."""
+
+    @classmethod
+    def fit(cls, history: SlotFeatures) -> Self | None:
+        sums = cls._sum_rows(history)[..., history.is_healthy].sum(axis=2, keepdims=True)
+        if sums[:3].min() < PARAMETERS.min_internal_row_count:
+            return None
+        return cls(sums[0] / sums[1:3], float(sums[3].sum() / sums[0].sum()))
+
+    def measure_slots(self, slots: SlotFeatures) -> Moments | None:
+        if slots.conditions.has_new_accounts and not self.is_alarmed(slots):
+            return None
+        total, outbound_counts, known_counts, _, row_counts = self._sum_rows(slots)
+        expected = np.maximum(
+            self.ratios[0] * outbound_counts,
+            self.ratios[1] * (known_counts - 1.5 * np.sqrt(known_counts)),
+        )
+        exposure = self.weight * row_counts
+        variance = (self.weight + self.ratios[0]) * (expected + total) / 2
+        return _create_novelty_moments(slots, total - expected, exposure, variance, 1.0)
+
+    @staticmethod
+    def _sum_rows(slots: SlotFeatures) -> Float64Array:
+        """Return `[5, stratum, slot]`: the sum of the internal rows' values, the outbound rows, the
+        known internal rows, the sum of the squared values, and all tested rows."""
+        rows, values = slots.rows, DormantPairs._compute_values(slots)[0]
+        is_used, (is_sender, is_receiver) = rows.is_ordinary & rows.has_lookback, rows.is_own.T
+        is_internal = is_used & is_sender & is_receiver
+        return np.array(
+            [
+                slots.sum_by_stratum(is_internal, values),
+                slots.sum_by_stratum(is_used & is_sender & ~is_receiver),
+                slots.sum_by_stratum(is_internal & (values == 0)),
+                slots.sum_by_stratum(is_internal, values**2),
+                slots.sum_by_stratum(is_used),
+            ]
+        )
+
+
 class ReversedPairs(Measure):
     """Counts the rows whose pair is known only in the other direction."""
 
@@ -131,3 +172,26 @@ class ReversedPairs(Measure):
         total = is_reliable * slots.sum_by_stratum(is_used & rows.is_new_pair)
         moments = Moments(total, slots.sum_by_stratum(is_used), is_reference=is_reliable)
         return slots.add_surge_variance(moments)
+
+
+def _create_novelty_moments(
+    slots: SlotFeatures,
+    total: Float64Array,
+    exposure: Float64Array,
+    variance: Float64Array,
+    max_distortion: float,
+) -> Moments:
+    """Return the moments of unknown pairs, without what business or an earlier fault explains.
+
+    `max_distortion` is the largest rate that a share of 1 of faulty rows in the lookback causes.
+    """
+    # A batch of monthly payments has pairs that are older than the lookback.
+    rate_errors = 2 * slots.traffic.surges
+    if forecast := slots.traffic.forecast:
+        rate_errors = np.maximum(rate_errors, PARAMETERS.closing_error * forecast.is_near_closed)
+    errors = np.minimum(rate_errors * exposure, np.abs(total) / _SURGE_DEVIATION)
+    share = slots.conditions.faulty_lookback_share
+    if is_distorted := share > PARAMETERS.max_faulty_lookback_share:
+        # True pairs that a fault has kept out of the lookback look new when they return.
+        total = total - np.clip(total, 0, max_distortion * share * exposure)
+    return Moments(total, exposure, variance + errors**2, is_reference=not is_distorted)
