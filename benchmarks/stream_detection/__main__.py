@@ -63,12 +63,7 @@ def parse_arguments() -> argparse.Namespace:
         default=1,
         help="every so many banks take part in reconciliation; none with 0",
     )
-    parser.add_argument(
-        "--declared",
-        type=int,
-        metavar="ALLOWED_LATENESS",
-        help="each bank declares its median export interval, and this lateness in seconds",
-    )
+    parser.add_argument("--declared", action="store_true", help="each bank has its [feed] section")
     parser.add_argument(
         "--control-totals",
         type=int,
@@ -111,7 +106,8 @@ def main() -> None:
             print(
                 f"{generator}, {variant}: {summary['incidents']} faults, {', '.join(rates)}; "
                 f"{summary['false_alarms']} false alarms in {summary['healthy_bank_days']} "
-                f"bank-days ({summary['false_alarms_per_400_bank_days']} per 400)"
+                f"bank-days ({summary['false_alarms_per_400_bank_days']} per 400), "
+                f"{summary['silent_feed_alarms']} of them during a silence of the feed"
             )
     print(json.dumps(summaries))
 

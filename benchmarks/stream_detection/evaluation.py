@@ -14,6 +14,7 @@ from benchmarks.matching.network import MatchingNetwork
 from benchmarks.stream_detection import volume_monitor
 from benchmarks.stream_detection.generators import Consortium, Locations, load_feeds
 from benchmarks.stream_detection.replay import BankRun, decide_consortium, replay_consortium
+from benchmarks.stream_detection.schedules import add_schedules
 from benchmarks.stream_detection.source_totals import add_source_totals
 from benchmarks.stream_detection.summary import Outcomes, collect_outcomes, describe_events
 from fedspectra.matching.parameters import PARAMETERS
@@ -62,8 +63,8 @@ def _load_runs(
     bank_ids, feeds = load_feeds(consortium, locations)
     if arguments.control_totals:
         feeds = add_source_totals(feeds, consortium, locations, arguments.control_totals)
-    if arguments.declared is not None:
-        feeds = (feed.declare_schedule(arguments.declared) for feed in feeds)
+    if arguments.declared:
+        feeds = add_schedules(feeds, consortium, locations)
     parameters = PARAMETERS if arguments.matching else None
     runs = replay_consortium(
         feeds, MatchingNetwork(bank_ids[::period], parameters) if period else None

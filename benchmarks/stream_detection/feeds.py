@@ -9,7 +9,6 @@ import msgspec
 import numpy as np
 import polars as pl
 
-from fedspectra.protocol.evidence import SLOT_SECONDS
 from fedspectra.signature.feed.schedule import FeedSchedule
 
 _KINDS_BY_PREFIX = {
@@ -70,13 +69,6 @@ class Feed:
     schedule: FeedSchedule = field(default_factory=FeedSchedule)
     source_totals: pl.DataFrame | None = None
     """All rows that `input.control_totals` will have, in the order of `period_end`."""
-
-    def declare_schedule(self, allowed_lateness: int) -> "Feed":
-        """Return this feed with `allowed_lateness`, and its median interval as the declared one."""
-        intervals = np.diff(self.transfers["step"].unique().sort())
-        interval = SLOT_SECONDS * int(np.median(intervals)) if len(intervals) else None
-        schedule = FeedSchedule(export_interval=interval, allowed_lateness=allowed_lateness)
-        return replace(self, schedule=schedule)
 
     def list_part_stops(self) -> list[int]:
         """Return the number of rows that have been delivered after each step, from step 0."""

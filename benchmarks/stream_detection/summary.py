@@ -41,6 +41,8 @@ def collect_outcomes(run: BankRun) -> Outcomes:
         outcomes["healthy_rounds_flagged"] += run.flags
         starts = find_false_alarms(run)
         outcomes["false_alarm_steps"] += [int(np.argmin([*flags[i:], False])) for i in starts]
+        kinds = ({each.kind for each in _list_incidents(run, i, i)} for i in starts)
+        outcomes["silent_feed_alarms"] += [each == {"stale"} for each in kinds]
         for trust, row_count in zip(run.trusts, run.row_counts, strict=False):
             outcomes["healthy_rounds_distrusted"].append(trust < 0.5)
             outcomes["healthy_deliveries_distrusted"] += [trust < 0.5] * bool(row_count)
@@ -116,6 +118,7 @@ def summarize_outcomes(outcomes_by_bank: Iterable[Outcomes]) -> dict:
     return {
         "healthy_bank_days": round(bank_days),
         "false_alarms": false_count,
+        "silent_feed_alarms": sum(pooled.pop("silent_feed_alarms", [])),
         "false_alarms_per_400_bank_days": round(400 * false_count / (bank_days or 1), 2),
         "incidents": len(pooled["caught"]),
         "stopped_feeds": len(pooled["caught_stopped_feeds"]),
