@@ -8,7 +8,7 @@ from fedspectra.arrays import BoolArray
 from fedspectra.detection import stream_statistics
 from fedspectra.detection.stream_parameters import STREAM_PARAMETERS as PARAMETERS
 from fedspectra.protocol.evidence import SLOT_SECONDS
-from fedspectra.signature.stream.measures.base import Measure, Moments, SlotFeatures
+from fedspectra.signature.stream.measures.base import MIN_ROW_COUNT, Measure, Moments, SlotFeatures
 from fedspectra.signature.stream.rows import MAX_COPY_DELAY, Rows
 
 _CONTROL_SECONDS = 6 * SLOT_SECONDS
@@ -110,15 +110,14 @@ class RepeatedLegs(_CopyMeasure):
     """
 
     statistic = stream_statistics.REPEATED_LEGS
+    min_routine_row_count = MIN_ROW_COUNT
 
     def measure_slots(self, slots: SlotFeatures) -> Moments | None:
         rows = slots.rows
         if rows.transfers.amount is None and not self.is_alarmed(slots):
             return None
         total = rows.sum_by_slot(rows.has_repeated_leg & rows.is_ordinary)
-        exposure = rows.sum_by_slot(rows.is_ordinary)
-        errors = PARAMETERS.batch_copy_share * np.minimum(slots.traffic.surges, 1) * exposure
-        return Moments(total, exposure, errors**2)
+        return slots.add_surge_variance(Moments(total, rows.sum_by_slot(rows.is_ordinary)))
 
 
 def _select_ceiling(history: SlotFeatures, ceiling: float) -> float | None:

@@ -168,10 +168,11 @@ class IdGaps(Measure):
         block_indices = np.cumsum(np.diff(blocks, prepend=blocks[:1]) > 0)
         gaps *= (np.bincount(block_indices, gaps - self.max_gap * (gaps > 0)) <= 0)[block_indices]
 
-        max_age = max(np.bincount(ages).cumsum().searchsorted(_MIN_KEPT_ID_COUNT), _KEPT_SLOT_COUNT)
+        max_age = int(np.bincount(ages).cumsum().searchsorted(_MIN_KEPT_ID_COUNT))
         self.pending_ids = ids[is_pending & (ages < delay)]
         # The ids of a backlog alternate with those of live rows, which are hours later.
-        is_kept = np.isin(blocks, np.append(later_ids, ids[ages <= max_age]) >> ID_BLOCK_BITS)
+        recent_ids = np.append(later_ids, ids[ages <= max(max_age, _KEPT_SLOT_COUNT)])
+        is_kept = np.isin(blocks, recent_ids >> ID_BLOCK_BITS)
         self.ids, self.ages = ids[is_kept], ages[is_kept]
         return ages[is_due] - delay, gaps[is_due]
 
