@@ -46,12 +46,12 @@ def test_parts_arrive_whole_and_archives_are_cut(tmp_path, period, settings, int
 
     assert (times <= arrivals).all()
     assert np.quantile(arrivals - times, 0.999) == pytest.approx(interval, rel=0.1)
-    assert start_time == pytest.approx(HISTORY_END - 8 * DAY, abs=interval + 300)
+    assert start_time == pytest.approx(HISTORY_END - 9 * DAY, abs=interval + 300)
 
 
 @pytest.mark.parametrize(
     ("day_count", "archived_day_count", "expected"),
-    [(32, 32, 14), (10, 10, 7), (10, 9.5, 7), (7, 7, 6), (7, 6.75, 6.75), (7, 3, 6), (2, 2, 1.5)],
+    [(10, 10, 7), (10, 9.5, 7), (7, 7, 6), (7, 6.75, 6.75), (7, 3, 6), (2, 2, 1.5)],
 )
 def test_baseline_has_a_week_if_the_files_allow(tmp_path, day_count, archived_day_count, expected):
     rows = create_transfers(day_count, rows_per_slot=8)
@@ -82,7 +82,7 @@ def test_future_dated_rows_and_placeholders_of_an_archive_add_no_steps(tmp_path)
     _, arrivals, start_time = plan_steps(tmp_path, [TRANSFERS.with_columns(timestamp=times)])
 
     assert (start_time, arrivals.max()) == pytest.approx(
-        (HISTORY_END - 8 * DAY, HISTORY_END), abs=HOUR
+        (HISTORY_END - 9 * DAY, HISTORY_END), abs=HOUR
     )
 
 

@@ -5,7 +5,7 @@ from collections.abc import Callable, Sequence
 import jinja2
 from markupsafe import Markup
 
-from fedspectra.backtest.deliveries import MIN_HISTORY_SECONDS
+from fedspectra.backtest.deliveries import HISTORY_SECONDS
 from fedspectra.backtest.faults import FAULTS, RATES
 from fedspectra.backtest.run import Backtest, Sensitivity, Steps
 from fedspectra.coordinator.dashboard.charts import Timeline, draw_history
@@ -35,7 +35,7 @@ def format_delay(seconds: int) -> str:
 def describe_replay(backtest: Backtest) -> str:
     """Return what was replayed, and what limits the results."""
     day_count = backtest.baseline_seconds / 86_400
-    is_short = backtest.baseline_seconds < 0.9 * MIN_HISTORY_SECONDS
+    is_short = backtest.baseline_seconds < 0.9 * HISTORY_SECONDS
     return (
         f"{backtest.transfer_count:,} transfers of {backtest.account_count:,} accounts were "
         f"replayed from {format_time(backtest.replayed_from)} to "
