@@ -30,7 +30,7 @@ def main() -> None:
     def create_consortium() -> Consortium:
         return Consortium(options.dataset, bank_count, options.seed, options.data)
 
-    generators = ("product",) if options.quick else ("daily", "economy", "product")
+    generators = ("product",) if options.quick else ("daily", "economy", "product", "held_out")
     measure = {
         "faults": lambda: measure_faults(create_consortium(), options.onset, round_count),
         "healthy": lambda: measure_healthy(

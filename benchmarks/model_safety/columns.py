@@ -8,6 +8,7 @@ from pathlib import Path
 import numpy as np
 import polars as pl
 
+from benchmarks.detection import held_out
 from benchmarks.detection.generators import economy
 from fedspectra.client.feature_monitor import FeatureMonitor
 from fedspectra.graph.build import build_graph
@@ -78,6 +79,10 @@ def _list_tables(generator: str, seed: int) -> Iterator[list[pl.DataFrame]]:
     if generator == "daily":
         for index, size in enumerate((150, 400, 1000, 3000, 10_000) * 2):
             yield [*generate_days(size, 120, 100 * seed + index)]
+    elif generator == "held_out":
+        for index in range(20):
+            bank = held_out.generate_bank(seed, index, ("sliding", "disjoint")[index % 2], 6)
+            yield [each.accounts.drop("label") for each in bank.healthy]
     elif generator == "economy":
         settings = economy.Settings(
             seed=seed,

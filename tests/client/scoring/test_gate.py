@@ -11,6 +11,8 @@ from fedspectra.client.scoring.gate import VersionGate
 from fedspectra.client.scoring.scorer import AccountScorer
 from fedspectra.graph.build import build_graph
 from fedspectra.learning.assessment import Assessment, Verdict, judge_candidate
+from fedspectra.protocol.model import TrainingSpec
+from fedspectra.protocol.policy import Policy
 from fedspectra.protocol.update import ModelVersion
 from tests.support.client.scoring.live_scores import wait_for_scores
 from tests.support.client.scoring.published import read_latest_scores
@@ -41,12 +43,12 @@ def graph(request):
 def select_version(tmp_path, graph, parameters):
     """Offer a version whose classifier is scaled by `factor` to the gate of a restarted process."""
 
-    def select(version, factor=1.0, **fields):
+    def select(version, factor=1.0, policy=POLICY, **fields):
         scaled = {
             name: values * np.float32(factor if name == "network.classifier.weight" else 1)
             for name, values in parameters.items()
         }
-        latest = ModelVersion(version, POLICY, scaled, None, **fields)
+        latest = ModelVersion(version, policy, scaled, None, **fields)
         return VersionGate(tmp_path).select_version(graph, None, latest)
 
     return select
@@ -87,6 +89,8 @@ def test_few_alerts_may_halve_unless_the_consortiums_validation_has_fallen(
     held = select_version(41, published_auprcs=(0.4, 0.1, 0.4))
 
     assert "it scores 2 of 5,000 tested accounts above 0.5, against 4" in held.hold_message
+    faster = Policy(model=POLICY.model, training=TrainingSpec(local_steps=1, learning_rate=0.2))
+    assert select_version(42, policy=faster, published_auprcs=(0.4,)).hold_message
     assert select_version(42, published_auprcs=(0.4, 0.3, 0.4)).model_version.version == 42
 
 

@@ -34,6 +34,7 @@ logger = logging.getLogger(__name__)
 _ACCEPTED, _PINNED = "accepted.bin", "pinned.bin"
 _REFERENCES = ("lowest-loss.bin", "most-alerts.bin")
 _MIN_VALIDATION_FACTOR = 0.6
+_MIN_VALIDATION_COUNT = 5
 _FIRST_REFERENCE_VERSION = 15
 """The alerts of earlier versions halve and double in healthy training. That also applies to a new
 network for as many versions."""
@@ -148,9 +149,7 @@ class VersionGate:
         ]
         epochs += (self._epochs.get_epoch(graph, examples, each) for each in references)
         candidate, lowest_loss, most_alerts = assess_epochs(graph, examples, epochs)
-        return judge_candidate(
-            candidate, lowest_loss, most_alerts, _has_validation_fallen(latest, references)
-        )
+        return judge_candidate(candidate, lowest_loss, most_alerts, _is_suspect(latest, references))
 
     def _load_version(self, name: str) -> ModelVersion | None:
         revision = read_file_revision(self._directory / name)
@@ -175,9 +174,15 @@ def _can_apply(model_version: ModelVersion, graph: Graph) -> bool:
     return {*model.feature_names} <= {*graph.feature_names} and is_installed(model.architecture)
 
 
-def _has_validation_fallen(latest: ModelVersion, references: list[ModelVersion]) -> bool:
+def _is_suspect(latest: ModelVersion, references: list[ModelVersion]) -> bool:
+    """Return whether the published validation has fallen, or is of too few versions to tell what
+    other training settings have done to it."""
+    auprcs = latest.published_auprcs
     usual = max(min(each.published_auprcs, default=0) for each in references)
-    return bool(min(latest.published_auprcs, default=1) < _MIN_VALIDATION_FACTOR * usual)
+    has_new_settings = all(each.policy.training != latest.policy.training for each in references)
+    return min(auprcs, default=1) < _MIN_VALIDATION_FACTOR * usual or (
+        has_new_settings and len(auprcs) < _MIN_VALIDATION_COUNT
+    )
 
 
 def _is_unconditional(latest: ModelVersion, accepted: ModelVersion) -> bool:
