@@ -17,7 +17,8 @@ from functools import partial
 from typing import Any, TypeAlias
 
 from llvmlite import ir
-from numba.core import cgutils, types
+from numba.core import cgutils, config, types
+from numba.core.codegen import get_host_cpu_features
 from numba.core.typing.templates import AbstractTemplate, infer_global, signature
 from numba.extending import lower_builtin, models, register_model
 
@@ -25,6 +26,10 @@ Vector: TypeAlias = Any
 
 LANE_COUNT = 32
 """The default width, which affects only speed. `define_vectors` gives any other."""
+
+_CPU_FEATURES = config.CPU_FEATURES or get_host_cpu_features()  # type: ignore[attr-defined]
+HAS_WIDE_REGISTERS = "+avx512f" in _CPU_FEATURES
+"""Whether the registers hold 512 lanes in total. With AVX2 or NEON they hold 128."""
 
 _INT, _FLOAT, _BOOL = types.int32, types.float32, types.boolean
 _LLVM_ELEMENTS = {_BOOL: ir.IntType(1), _INT: ir.IntType(32), _FLOAT: ir.FloatType()}
@@ -272,6 +277,15 @@ _register(
 )
 
 load, broadcast, get_lane_indices = define_vectors(LANE_COUNT)
+load_like = _define_function(
+    lambda array, _, __, vector: _VectorType(_promote(array), vector.lane_count), _generate_load
+)
+"""`load_like(array, index, count, vector)` is `load` with the width of `vector`."""
+broadcast_like = _define_function(
+    lambda value, vector: _VectorType(_promote(value), vector.lane_count),
+    lambda call: call.convert_argument(0),
+)
+"""`broadcast_like(value, vector)` is `broadcast` with the width of `vector`."""
 store = _define_function(lambda *_: types.none, _generate_store)
 """`store(array, index, vector[, count])` writes all lanes, or the first `count`."""
 to_float = _define_function(partial(_promote, dtype=_FLOAT), lambda call: call.convert_argument(0))

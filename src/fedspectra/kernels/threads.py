@@ -71,11 +71,11 @@ def run_concurrently(*functions: Callable[[], T]) -> list[T]:
     """Return the result of each of `functions`, which may themselves use more threads."""
     _limit_blas_threads()
     results: dict[int, T] = {}
-    counter = itertools.count()
+    counter, tasks = itertools.count(), [*functions]
 
     def run_functions() -> None:
-        while (index := next(counter)) < len(functions):
-            results[index] = functions[index]()
+        while (index := next(counter)) < len(tasks):
+            results[index] = tasks[index]()
 
     worker_count = 0 if is_parallel() else min(_thread_count, len(functions)) - 1
     pool = getattr(_thread_state, "pool", _pool)
@@ -86,9 +86,11 @@ def run_concurrently(*functions: Callable[[], T]) -> list[T]:
         # Waiting only for workers that have started rules out a deadlock of nested calls.
         started = [worker for worker in workers if not worker.cancel()]
         wait(started)
+        # The pool keeps its work items for a while, which must not keep a graph in use.
+        tasks.clear()
     for worker in started:
         worker.result()
-    return [results[index] for index in range(len(functions))]
+    return [results.pop(index) for index in range(len(functions))]
 
 
 @cache

@@ -27,6 +27,11 @@ STATE_WORD_COUNT = 1 + _STATE_SIZE // 4
 _BLOCK_SIZE = 48
 _load_message, _broadcast_message, _ = simd.define_vectors(MESSAGE_SIZE)
 _load_hidden, _, _ = simd.define_vectors(_HIDDEN_SIZE)
+_TILE_SIZE = _HIDDEN_SIZE if simd.HAS_WIDE_REGISTERS else 16
+"""The columns of a matrix product of which six rows fill the registers."""
+_load_tile, _, _ = simd.define_vectors(_TILE_SIZE)
+_MESSAGE_TILE_SIZE = min(_TILE_SIZE, MESSAGE_SIZE)
+_load_message_tile, _, _ = simd.define_vectors(_MESSAGE_TILE_SIZE)
 
 
 class Weights(NamedTuple):
@@ -185,32 +190,35 @@ def _compute_log1p(values: Vector) -> Vector:
 
 @compile_kernel
 def _apply_hidden_layer(inputs: Float32Array, layer: Float32Array, states: Float32Array) -> None:
-    """Write the layer's ReLU to the hidden columns of `states`. Six rows fill the registers."""
+    """Write the layer's ReLU to the hidden columns of `states`."""
     last = len(inputs) - 1
-    for first in range(0, len(inputs), 6):
-        a = b = c = d = e = f = _load_hidden(layer, (inputs.shape[1], 0))
-        rows = _clip_rows(first, last)
-        for column in range(np.uint64(0), np.uint64(inputs.shape[1])):
-            weight = _load_hidden(layer, (column, 0))
-            a, b, c = _add_products(weight, inputs, rows[:3], column, (a, b, c))
-            d, e, f = _add_products(weight, inputs, rows[3:], column, (d, e, f))
-        for index, sums in enumerate((a, b, c, d, e, f)):
-            simd.store(states, (rows[index], MESSAGE_SIZE), simd.maximum(0, sums))
+    for tile in range(0, _HIDDEN_SIZE, _TILE_SIZE):
+        for first in range(0, len(inputs), 6):
+            a = b = c = d = e = f = _load_tile(layer, (inputs.shape[1], np.uint64(tile)))
+            rows = _clip_rows(first, last)
+            for column in range(np.uint64(0), np.uint64(inputs.shape[1])):
+                weight = _load_tile(layer, (column, np.uint64(tile)))
+                a, b, c = _add_products(weight, inputs, rows[:3], column, (a, b, c))
+                d, e, f = _add_products(weight, inputs, rows[3:], column, (d, e, f))
+            for index, sums in enumerate((a, b, c, d, e, f)):
+                simd.store(states, (rows[index], MESSAGE_SIZE + tile), simd.maximum(0, sums))
 
 
 @compile_kernel
 def _project_states(states: Float32Array, layer: Float32Array) -> None:
     """Write the message columns of `states` from their hidden columns."""
     last = len(states) - 1
-    for first in range(0, len(states), 6):
-        a = b = c = d = e = f = _load_message(layer, (_HIDDEN_SIZE, 0))
-        rows = _clip_rows(first, last)
-        for index in range(_HIDDEN_SIZE):
-            weight, column = _load_message(layer, (index, 0)), np.uint64(MESSAGE_SIZE + index)
-            a, b, c = _add_products(weight, states, rows[:3], column, (a, b, c))
-            d, e, f = _add_products(weight, states, rows[3:], column, (d, e, f))
-        for index, sums in enumerate((a, b, c, d, e, f)):
-            simd.store(states, (rows[index], 0), sums)
+    for tile in range(0, MESSAGE_SIZE, _MESSAGE_TILE_SIZE):
+        for first in range(0, len(states), 6):
+            a = b = c = d = e = f = _load_message_tile(layer, (_HIDDEN_SIZE, tile))
+            rows = _clip_rows(first, last)
+            for index in range(_HIDDEN_SIZE):
+                weight = _load_message_tile(layer, (index, tile))
+                column = np.uint64(MESSAGE_SIZE + index)
+                a, b, c = _add_products(weight, states, rows[:3], column, (a, b, c))
+                d, e, f = _add_products(weight, states, rows[3:], column, (d, e, f))
+            for index, sums in enumerate((a, b, c, d, e, f)):
+                simd.store(states, (rows[index], tile), sums)
 
 
 @compile_inline_kernel

@@ -11,6 +11,7 @@ from fedspectra.client.scoring.epochs import EpochStore
 from fedspectra.learning import messages
 from fedspectra.system import memory_limit
 from tests.support.client.scoring.published import has_scores, read_latest_scores
+from tests.support.client.scoring.publisher import ACCOUNT_COUNT
 
 
 @pytest.fixture(autouse=True)
@@ -65,15 +66,39 @@ def test_pass_after_the_preparation_encodes_no_partner(bank, monkeypatch):
     assert set(partner_counts) == {0}
 
 
-@pytest.mark.parametrize("cause", ["version", "earlier_version", "erasure", "reread", "growth"])
-def test_preparation_gives_way_to_a_change_that_applies_at_once(bank, cause):
+def list_versions_until_idle(bank):
+    versions = []
+    while bank.publisher.is_due(bank.model_version):
+        versions += [each for scores in bank.publish_once() for each in scores["model_version"]]
+    return versions
+
+
+def test_versions_that_come_during_a_pass_wait_for_its_end_and_all_but_the_last_are_skipped(bank):
+    for _ in range(3):
+        change_version(bank)
+        bank.publish_once()
+
+    assert list_versions_until_idle(bank) == [2] * ACCOUNT_COUNT + [4] * ACCOUNT_COUNT
+    check_final_scores(bank)
+
+
+@pytest.mark.parametrize("cause", ["pin", "rollback"])
+def test_revoked_version_scores_no_account(bank, cause):
     earlier = change_version(bank)
     assert not bank.publish_once() and not bank.publish_once()
-    if cause == "version":
-        change_version(bank)
-    elif cause == "earlier_version":
-        bank.model_version = earlier
-    elif cause == "erasure":
+    bank.model_version = earlier
+    if cause == "rollback":
+        bank.model_version = replace(earlier, version=3, rollback_version=3)
+
+    assert list_versions_until_idle(bank) == [bank.model_version.version] * ACCOUNT_COUNT
+    check_final_scores(bank)
+
+
+@pytest.mark.parametrize("cause", ["erasure", "reread", "growth"])
+def test_preparation_gives_way_to_a_change_that_ends_the_present_epoch(bank, cause):
+    change_version(bank)
+    assert not bank.publish_once() and not bank.publish_once()
+    if cause == "erasure":
         EpochStore(bank.directory / "state").erase_epochs()
     elif cause == "reread":
         bank.accounts.reverse().write_parquet(bank.directory / "accounts" / "0.parquet")

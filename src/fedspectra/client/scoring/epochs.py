@@ -101,8 +101,8 @@ class EpochStore:
                 self._cache[path] = _CachedEpoch(token, new_content, epoch)
                 return epoch
 
-    def read_revision(self) -> object:
-        """Return a value that changes when an erasure or a correction changes the epochs."""
+    def read_revision(self) -> tuple[bytes, int]:
+        """Return values that change when an erasure and a correction change the epochs."""
         return _read_file(self._token_path), get_correction_time(self._state_directory)
 
     def erase_epochs(self) -> None:

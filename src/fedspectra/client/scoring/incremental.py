@@ -1,6 +1,5 @@
 """Scores of a changing graph, from the messages that its nodes keep for the length of an epoch."""
 
-import time
 from collections.abc import Callable
 from pathlib import Path
 
@@ -35,7 +34,6 @@ class IncrementalScorer:
         self.epoch, self._table = epoch, self._create_table(epoch)
         self.next_epoch: Epoch | None = None
         self._next_table: MessageTable | None = None
-        self._scheduled_at = self._next_schedule_time = 0.0
 
     @property
     def revision(self) -> int:
@@ -66,22 +64,18 @@ class IncrementalScorer:
         self.graph, self._examples = graph, examples
         return True
 
-    def schedule_epoch(self, epoch: Epoch, graph: Graph) -> bool:
-        """Make `epoch` the next one, or return False if a new scorer should apply it at once.
-
-        That includes epochs that come so fast that their preparation would take most of the time.
-        """
-        is_scheduled = (
+    def can_prepare(self, epoch: Epoch, graph: Graph) -> bool:
+        """Return whether the present epoch should score `graph` until `epoch` is prepared."""
+        return (
             graph.node_count >= _MIN_PREPARED_NODE_COUNT
-            and self.next_epoch is None
-            and time.monotonic() >= self._next_schedule_time
             and self._table.has_room_for_successor()
             and self.epoch.model == epoch.model
             and self.epoch.is_valid_for(graph)
         )
-        if is_scheduled:
-            self.next_epoch, self._scheduled_at = epoch, time.monotonic()
-        return is_scheduled
+
+    def schedule_epoch(self, epoch: Epoch) -> None:
+        """Make `epoch` the next one, in place of any other."""
+        self.next_epoch, self._next_table = epoch, None
 
     def prepare_epoch(self, is_interrupted: Callable[[], bool]) -> None:
         """Take one step toward `next_epoch`. The last step makes it `epoch`."""
@@ -92,7 +86,6 @@ class IncrementalScorer:
         elif self._next_table.fill_messages(is_interrupted):
             self.epoch, self._table = self.next_epoch, self._next_table
             self.next_epoch = self._next_table = None
-            self._next_schedule_time = 2 * time.monotonic() - self._scheduled_at
 
     def score_rows(self, rows: AccountRows) -> pl.DataFrame:
         """Return the `create_score_frame` of the distinct account `rows`."""

@@ -76,7 +76,7 @@ class ScorePublisher:
         self._pending_nodes = np.empty(0, np.uint32)
         self._inputs: tuple[Graph, Examples | None] | None = None
         self._model_version: ModelVersion | None = None
-        self._epochs_revision: object = None
+        self._epochs_revision, self._has_postponed_epoch = (b"", 0), False
         self._pass = _Pass(0, 0.0, remaining_shard_count=0)
         self.is_part_expected = False
         """While it is set, a pass pauses, because it would slow the part's ingest."""
@@ -144,6 +144,7 @@ class ScorePublisher:
         return self._get_inputs() is not None and (
             self._model_version is not model_version
             or self._has_new_graph()
+            or (self._has_postponed_epoch and self._pass.remaining_shard_count == 0)
             or self._epochs.read_revision() != self._epochs_revision
         )
 
@@ -181,19 +182,36 @@ class ScorePublisher:
             is_done.set()
 
     def _load_inputs(self, model_version: ModelVersion) -> None:
-        revision, self._epochs_revision = self._epochs_revision, self._epochs.read_revision()
-        self._inputs = self._get_inputs()
+        erasure_token, self._epochs_revision = (
+            self._epochs_revision[0],
+            self._epochs.read_revision(),
+        )
+        self._inputs, self._has_postponed_epoch = self._get_inputs(), False
         assert self._inputs is not None
         graph, examples = self._inputs
         epoch = self._epochs.get_epoch(graph, examples, model_version)
-        if self._current_scorer and epoch is not (self._scorer.next_epoch or self._scorer.epoch):
-            # After an erasure, the present epoch must not be used any longer.
-            if revision == self._epochs_revision and self._scorer.schedule_epoch(epoch, graph):
-                self._start_pass(1)
+        if self._current_scorer and (epoch is not self._scorer.epoch or self._scorer.next_epoch):
+            if erasure_token == self._epochs_revision[0] and self._scorer.can_prepare(epoch, graph):
+                self._schedule_epoch(epoch, model_version.rollback_version)
             else:
                 self._current_scorer = None
         self._advance_graph(graph, examples, epoch)
         self._model_version = model_version
+
+    def _schedule_epoch(self, epoch: Epoch, rollback_version: int) -> None:
+        """Start the pass of `epoch`, after that of the latest one unless `epoch` revokes it.
+
+        So versions that come faster than a pass are skipped, and no work is lost.
+        """
+        latest = self._scorer.next_epoch or self._scorer.epoch
+        if epoch is latest:
+            return
+        is_first_pass = self._pass.remaining_shard_count and self._pass.revision == 1
+        if is_first_pass and rollback_version <= latest.version <= epoch.version:
+            self._has_postponed_epoch = True
+        else:
+            self._scorer.schedule_epoch(epoch)
+            self._start_pass(1)
 
     def _advance_graph(self, graph: Graph, examples: Examples | None, epoch: Epoch) -> None:
         """Publish the accounts of the appended rows. The other changed ones become pending.

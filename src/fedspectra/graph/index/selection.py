@@ -18,6 +18,7 @@ from fedspectra.kernels.memory import PREFETCH_DISTANCE, prefetch_far, view_word
 NO_FANOUT = 2**32
 NODES, OFFSETS, ROWS, TIMES, MAX_TIMES = range(ARRAY_COUNT := 5)
 """The arrays of a `Segment`, in a `SegmentTable`."""
+_SEARCH_BLOCK_SIZE = 128
 _MIN_INT32, _MAX_INT32 = -(2**31), 2**31 - 1
 
 
@@ -152,22 +153,11 @@ def find_ranges(nodes: UInt32Array, segments: SegmentTable) -> NDArray[np.int64]
         offsets = view_words(segments.arrays[segment, OFFSETS])
         rows = view_words(segments.arrays[segment, ROWS])
         count, expired_count = np.int64(len(offsets) - 1), -segments.first_rows[segment]
-        position = np.int64(0)
-        for index in range(len(nodes)):
-            node = np.int64(nodes[index])
-            if len(indexed_nodes) == 0:
-                prefetch_far(offsets, nodes[min(index + PREFETCH_DISTANCE, len(nodes) - 1)])
-                position, is_present = min(node, count), node < count
-            else:
-                # In a scan of ascending nodes the position seldom moves far.
-                lane_count = min(count - position, simd.LANE_COUNT)
-                is_lower = simd.load(indexed_nodes, position, lane_count) < node
-                position += simd.count_true_lanes(is_lower & (simd.get_lane_indices() < lane_count))
-                if (position < count and indexed_nodes[position] < node) or (
-                    position > 0 and indexed_nodes[position - 1] >= node
-                ):
-                    position = _search_sorted(indexed_nodes, np.int64(0), count, node)
-                is_present = position < count and indexed_nodes[position] == node
+        positions = _search_nodes(indexed_nodes, nodes) if len(indexed_nodes) else nodes
+        for index, node in enumerate(nodes):
+            prefetch_far(offsets, positions[min(index + PREFETCH_DISTANCE, len(nodes) - 1)])
+            position = min(np.int64(positions[index]), count)
+            is_present = indexed_nodes[position] == node if len(indexed_nodes) else node < count
             ranges[segment, index, 0] = offsets[position]
             ranges[segment, index, 1] = offsets[position + is_present]
         for index in range(len(nodes) if expired_count > 0 else 0):
@@ -175,6 +165,29 @@ def find_ranges(nodes: UInt32Array, segments: SegmentTable) -> NDArray[np.int64]
             start, stop = ranges[segment, index, 0], ranges[segment, index, 1]
             ranges[segment, index, 0] = _search_sorted(rows, start, stop, expired_count)
     return ranges
+
+
+@compile_kernel
+def _search_nodes(indexed_nodes: UInt32Array, nodes: UInt32Array) -> UInt32Array:
+    """Return for each of `nodes` the last position whose value is not greater, or 0.
+
+    The searches of a block advance together and without a branch, so their loads overlap.
+    """
+    positions = np.zeros(len(nodes) + simd.LANE_COUNT, np.uint32)
+    values = np.zeros(_SEARCH_BLOCK_SIZE, np.uint32)
+    for start in range(0, len(nodes), _SEARCH_BLOCK_SIZE):
+        block, found = nodes[start : start + _SEARCH_BLOCK_SIZE], positions[start:]
+        size = len(indexed_nodes)
+        while size > 1:
+            half = size >> 1
+            upper_nodes = indexed_nodes[half:]
+            for index in range(len(block)):
+                values[index] = upper_nodes[found[index]]
+            for index in range(0, len(block), simd.LANE_COUNT):
+                is_upper = simd.load(values, index) <= simd.load(block, index, len(block) - index)
+                simd.store(found, index, simd.load(found, index) + simd.where(is_upper, half, 0))
+            size -= half
+    return positions[: len(nodes)]
 
 
 @compile_kernel

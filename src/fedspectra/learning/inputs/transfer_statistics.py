@@ -11,10 +11,10 @@ import numpy as np
 from fedspectra.arrays import Float32Array
 from fedspectra.kernels import simd
 from fedspectra.kernels.compilation import compile_inline_kernel, compile_kernel
-from fedspectra.kernels.simd import Vector, store, where
+from fedspectra.kernels.simd import Vector, broadcast_like, load_like, store, where
 from fedspectra.learning.inputs.approximations import approximate_log2, encode_count
 from fedspectra.learning.inputs.sampling import Edges, TransferSample, get_transfer_range
-from fedspectra.learning.inputs.selection import FANOUT, broadcast, get_lane_indices, load
+from fedspectra.learning.inputs.selection import FANOUT, get_lane_indices
 from fedspectra.learning.inputs.transfer_codes import AMOUNT_BIT_COUNT, decode_amounts, decode_times
 
 SEGMENT_STATISTIC_COUNT = 25
@@ -24,6 +24,9 @@ DEGREE_COLUMN, PARTNER_COLUMN = 0, 6
 """Among a segment's statistics, the node's degree and the first of four about its partners."""
 _AMOUNT_SCALE = np.float32(0.4)
 _BURST_DURATION = np.float32(0.03)
+_SHORT_LANE_COUNT = 16
+"""Most segments fit this narrower vector, which halves their arithmetic."""
+_, _, _get_short_lane_indices = simd.define_vectors(_SHORT_LANE_COUNT)
 
 
 class _Transfers(NamedTuple):
@@ -51,13 +54,13 @@ def _encode_proximity(distance: Vector) -> Vector:
 
 @compile_inline_kernel
 def _compare_transfers(
-    sample: TransferSample, segment: int, partners: Vector
+    sample: TransferSample, segment: int, partners: Vector, lanes: Vector
 ) -> tuple[_Transfers, Vector]:
     """Return the transfers of a non-empty `segment`, and which `partners` are reciprocal."""
     start, count = get_transfer_range(sample, segment)
-    lanes, codes = get_lane_indices(), load(sample.codes, start, count)
+    codes = load_like(sample.codes, start, count, lanes)
     amounts, times = decode_amounts(codes), decode_times(codes)
-    next_times = decode_times(load(sample.codes, start + 1, count - 1))
+    next_times = decode_times(load_like(sample.codes, start + 1, count - 1, lanes))
     previous_times = simd.shift_lanes(times, -2.0)
     gaps = simd.minimum(times - previous_times, where(lanes < count - 1, next_times - times, 1))
 
@@ -71,7 +74,7 @@ def _compare_transfers(
         if other_count
         else lanes < 0
     )
-    counterparts, is_reciprocal = broadcast(0), broadcast(0)
+    counterparts, is_reciprocal = broadcast_like(0, lanes), broadcast_like(0, lanes)
     for _ in range(other_count):
         code = sample.codes[np.uint64(index)]
         counterparts = where(ticks >= (code >> AMOUNT_BIT_COUNT) * step, code, counterparts)
@@ -90,9 +93,9 @@ def _compare_transfers(
 
 
 @compile_inline_kernel
-def _compute_moments(values: Vector, count: int) -> tuple[np.float32, np.float32]:
+def _compute_moments(values: Vector, count: int, lanes: Vector) -> tuple[np.float32, np.float32]:
     """Return the mean and the standard deviation of the first `count` lanes."""
-    is_used, share = get_lane_indices() < count, np.float32(1) / np.float32(count)
+    is_used, share = lanes < count, np.float32(1) / np.float32(count)
     mean = simd.reduce_sum(where(is_used, values, 0)) * share
     deviations = where(is_used, values - mean, 0)
     return mean, np.sqrt(simd.reduce_sum(deviations * deviations) * share)
@@ -104,62 +107,69 @@ def summarize_nodes(sample: TransferSample, edges: Edges, output: Float32Array) 
 
     The columns at `DEGREE_COLUMN` and `PARTNER_COLUMN` are left to `write_node_inputs`.
     """
-    one, lanes = np.float32(1), get_lane_indices()
     for segment in range(len(edges.offsets) - 1):
-        start, count = get_transfer_range(sample, segment)
-        if count == 0:
-            continue
-        edge_count = edges.offsets[segment + 1] - edges.offsets[segment]
-        partners = load(edges.partners, edges.offsets[segment], edge_count)
-        transfers, is_reciprocal = _compare_transfers(sample, segment, partners)
-        amounts, times, gaps, delays, matches = transfers
-        repeat_counts, burst_sizes = broadcast(0), broadcast(0)
-        for lane in range(count):
-            index = np.uint64(start + lane)
-            repeat_counts = where(
-                partners == sample.partners[index], repeat_counts + 1, repeat_counts
-            )
-            is_in_burst = (lanes > lane) & (
-                times <= decode_times(sample.codes[index]) + _BURST_DURATION
-            )
-            burst_sizes = where(is_in_burst, burst_sizes + 1, burst_sizes)
+        _, count = get_transfer_range(sample, segment)
+        if count > _SHORT_LANE_COUNT:
+            _summarize_segment(sample, edges, segment, get_lane_indices(), output)
+        elif count:
+            _summarize_segment(sample, edges, segment, _get_short_lane_indices(), output)
 
-        is_transfer, is_edge = lanes < count, lanes < edge_count
-        per_edge, per_transfer = one / np.float32(edge_count), one / np.float32(count)
-        one_off_count = simd.count_true_lanes(is_edge & (repeat_counts == 1))
-        reciprocal_count = simd.count_true_lanes(is_edge & (is_reciprocal == 1))
-        mean_amount, amount_deviation = _compute_moments(amounts, count)
-        mean_time, time_deviation = _compute_moments(times, count)
-        statistics = (
-            np.float32(0),
-            encode_count(edge_count),
-            np.float32(edge_count) * per_transfer,
-            np.float32(one_off_count) * per_edge,
-            np.float32(simd.reduce_max(where(is_edge, repeat_counts, 0))) * per_transfer,
-            np.float32(reciprocal_count) * per_edge,
-            np.float32(0),
-            np.float32(0),
-            np.float32(0),
-            np.float32(0),
-            mean_amount,
-            amount_deviation,
-            simd.reduce_min(where(is_transfer, amounts, mean_amount)),
-            simd.reduce_max(where(is_transfer, amounts, mean_amount)),
-            encode_count(one_off_count),
-            simd.reduce_sum(matches) * per_transfer,
-            simd.reduce_max(matches),
-            np.float32(2) * mean_time - one,
-            np.float32(4) * time_deviation,
-            decode_times(sample.codes[start + count - 1]) - times[0],
-            encode_count(simd.reduce_max(where(is_transfer, burst_sizes, 0))),
-            simd.reduce_sum(gaps) * per_transfer,
-            simd.reduce_max(gaps),
-            simd.reduce_sum(delays) * per_transfer,
-            simd.reduce_max(delays),
+
+@compile_inline_kernel
+def _summarize_segment(
+    sample: TransferSample, edges: Edges, segment: int, lanes: Vector, output: Float32Array
+) -> None:
+    start, count = get_transfer_range(sample, segment)
+    one = np.float32(1)
+    edge_count = edges.offsets[segment + 1] - edges.offsets[segment]
+    partners = load_like(edges.partners, edges.offsets[segment], edge_count, lanes)
+    transfers, is_reciprocal = _compare_transfers(sample, segment, partners, lanes)
+    amounts, times, gaps, delays, matches = transfers
+    repeat_counts, burst_sizes = broadcast_like(0, lanes), broadcast_like(0, lanes)
+    for lane in range(count):
+        index = np.uint64(start + lane)
+        repeat_counts = where(partners == sample.partners[index], repeat_counts + 1, repeat_counts)
+        is_in_burst = (lanes > lane) & (
+            times <= decode_times(sample.codes[index]) + _BURST_DURATION
         )
-        first_column = get_segment_column(output, segment)
-        for column in range(SEGMENT_STATISTIC_COUNT):
-            output[np.uint64(segment >> 1), np.uint64(first_column + column)] = statistics[column]
+        burst_sizes = where(is_in_burst, burst_sizes + 1, burst_sizes)
+
+    is_transfer, is_edge = lanes < count, lanes < edge_count
+    per_edge, per_transfer = one / np.float32(edge_count), one / np.float32(count)
+    one_off_count = simd.count_true_lanes(is_edge & (repeat_counts == 1))
+    reciprocal_count = simd.count_true_lanes(is_edge & (is_reciprocal == 1))
+    mean_amount, amount_deviation = _compute_moments(amounts, count, lanes)
+    mean_time, time_deviation = _compute_moments(times, count, lanes)
+    statistics = (
+        np.float32(0),
+        encode_count(edge_count),
+        np.float32(edge_count) * per_transfer,
+        np.float32(one_off_count) * per_edge,
+        np.float32(simd.reduce_max(where(is_edge, repeat_counts, 0))) * per_transfer,
+        np.float32(reciprocal_count) * per_edge,
+        np.float32(0),
+        np.float32(0),
+        np.float32(0),
+        np.float32(0),
+        mean_amount,
+        amount_deviation,
+        simd.reduce_min(where(is_transfer, amounts, mean_amount)),
+        simd.reduce_max(where(is_transfer, amounts, mean_amount)),
+        encode_count(one_off_count),
+        simd.reduce_sum(matches) * per_transfer,
+        simd.reduce_max(matches),
+        np.float32(2) * mean_time - one,
+        np.float32(4) * time_deviation,
+        decode_times(sample.codes[start + count - 1]) - times[0],
+        encode_count(simd.reduce_max(where(is_transfer, burst_sizes, 0))),
+        simd.reduce_sum(gaps) * per_transfer,
+        simd.reduce_max(gaps),
+        simd.reduce_sum(delays) * per_transfer,
+        simd.reduce_max(delays),
+    )
+    first_column = get_segment_column(output, segment)
+    for column in range(SEGMENT_STATISTIC_COUNT):
+        output[np.uint64(segment >> 1), np.uint64(first_column + column)] = statistics[column]
 
 
 @compile_inline_kernel
@@ -176,43 +186,57 @@ def summarize_edges(sample: TransferSample, edges: Edges, output: Float32Array) 
     """
     values = np.empty((5, FANOUT), np.float32)
     for segment in range(len(edges.offsets) - 1):
-        start, count = get_transfer_range(sample, segment)
-        if count == 0:
-            continue
-        edge = edges.offsets[segment]
-        partners = load(edges.partners, edge, edges.offsets[segment + 1] - edge)
-        transfers, is_reciprocal = _compare_transfers(sample, segment, partners)
-        for field, vector in enumerate(transfers):
-            store(values, (field, 0), vector)
-        repeat_counts = amounts = gaps = delays = matches = broadcast(0.0)
-        max_amounts = last_times = broadcast(-np.inf)
-        first_times = broadcast(np.inf)
-        for lane in range(count):
-            is_own = partners == sample.partners[np.uint64(start + lane)]
-            amount, time = values[0, lane], values[1, lane]
-            repeat_counts = where(is_own, repeat_counts + 1, repeat_counts)
-            max_amounts = where(is_own, simd.maximum(max_amounts, amount), max_amounts)
-            first_times = where(is_own, simd.minimum(first_times, time), first_times)
-            last_times = where(is_own, time, last_times)
-            amounts = where(is_own, amounts + amount, amounts)
-            gaps = where(is_own, gaps + values[2, lane], gaps)
-            delays = where(is_own, delays + values[3, lane], delays)
-            matches = where(is_own, matches + values[4, lane], matches)
-        shares = 1 / repeat_counts
-        mean_amount, _ = _compute_moments(transfers.amounts, count)
-        statistics = (
-            max_amounts,
-            2 * first_times - 1,
-            last_times - first_times,
-            amounts * shares,
-            gaps * shares,
-            delays * shares,
-            matches * shares,
-            simd.absolute(amounts * shares - mean_amount),
-            encode_count(repeat_counts - 1),
-            simd.to_float(repeat_counts == 1),
-            simd.to_float(is_reciprocal),
-            broadcast(1.0 - 2 * (segment & 1)),
-        )
-        for row in range(EDGE_STATISTIC_COUNT):
-            store(output, (row, edge), statistics[row])
+        _, count = get_transfer_range(sample, segment)
+        if count > _SHORT_LANE_COUNT:
+            _summarize_partners(sample, edges, segment, get_lane_indices(), values, output)
+        elif count:
+            _summarize_partners(sample, edges, segment, _get_short_lane_indices(), values, output)
+
+
+@compile_inline_kernel
+def _summarize_partners(
+    sample: TransferSample,
+    edges: Edges,
+    segment: int,
+    lanes: Vector,
+    values: Float32Array,
+    output: Float32Array,
+) -> None:
+    start, count = get_transfer_range(sample, segment)
+    edge = edges.offsets[segment]
+    partners = load_like(edges.partners, edge, edges.offsets[segment + 1] - edge, lanes)
+    transfers, is_reciprocal = _compare_transfers(sample, segment, partners, lanes)
+    for field, vector in enumerate(transfers):
+        store(values, (field, 0), vector)
+    repeat_counts = amounts = gaps = delays = matches = broadcast_like(0.0, lanes)
+    max_amounts = last_times = broadcast_like(-np.inf, lanes)
+    first_times = broadcast_like(np.inf, lanes)
+    for lane in range(count):
+        is_own = partners == sample.partners[np.uint64(start + lane)]
+        amount, time = values[0, lane], values[1, lane]
+        repeat_counts = where(is_own, repeat_counts + 1, repeat_counts)
+        max_amounts = where(is_own, simd.maximum(max_amounts, amount), max_amounts)
+        first_times = where(is_own, simd.minimum(first_times, time), first_times)
+        last_times = where(is_own, time, last_times)
+        amounts = where(is_own, amounts + amount, amounts)
+        gaps = where(is_own, gaps + values[2, lane], gaps)
+        delays = where(is_own, delays + values[3, lane], delays)
+        matches = where(is_own, matches + values[4, lane], matches)
+    shares = 1 / repeat_counts
+    mean_amount, _ = _compute_moments(transfers.amounts, count, lanes)
+    statistics = (
+        max_amounts,
+        2 * first_times - 1,
+        last_times - first_times,
+        amounts * shares,
+        gaps * shares,
+        delays * shares,
+        matches * shares,
+        simd.absolute(amounts * shares - mean_amount),
+        encode_count(repeat_counts - 1),
+        simd.to_float(repeat_counts == 1),
+        simd.to_float(is_reciprocal),
+        broadcast_like(1.0 - 2 * (segment & 1), lanes),
+    )
+    for row in range(EDGE_STATISTIC_COUNT):
+        store(output, (row, edge), statistics[row])
