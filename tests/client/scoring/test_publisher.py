@@ -154,6 +154,20 @@ def test_offered_part_is_scored_once_and_follows_a_new_version_if_its_ingest_fai
     assert has_scores(bank.output_directory, bank.predict_scores())
 
 
+def test_corrected_part_is_scored_during_its_ingest(bank, monkeypatch):
+    bank.deliver_transfer(5, 9)
+    bank.deliver_transfer(1, 2)
+    bank.publish_until_idle()
+    files, path = score_offers(bank, monkeypatch), bank.directory / "transfers" / "1.parquet"
+    pl.read_parquet(path).with_columns(pl.col("dst") + 1).write_parquet(path)
+
+    bank.graphs.ingest_snapshot(bank.source, bank.model_version)
+
+    assert sorted(files[0]["account_id"]) == [5, 9, 10]
+    expected = bank.predict_scores()["score"][files[0]["account_id"]]
+    np.testing.assert_allclose(files[0]["score"], expected, 1e-5)
+
+
 @pytest.mark.parametrize("cause", ["doubled_transfers", "erasure"])
 def test_offered_part_is_not_scored_under_an_epoch_that_has_ended(bank, monkeypatch, cause):
     files = score_offers(bank, monkeypatch)

@@ -18,6 +18,7 @@ from fedspectra.client.scoring.directory import SHARD_COUNT, ScoreDirectory
 from fedspectra.client.scoring.epochs import EpochStore
 from fedspectra.client.scoring.incremental import IncrementalScorer
 from fedspectra.client.scoring.shards import list_shard_batches
+from fedspectra.graph.differences import has_same_node_indices
 from fedspectra.graph.index.node_set import list_distinct_nodes
 from fedspectra.graph.version import Graph
 from fedspectra.kernels.threads import use_background_pool, use_reserved_pool
@@ -95,7 +96,7 @@ class ScorePublisher:
         self._graphs.offer_graph = self.offer_graph
 
     def offer_graph(self, graph: Graph) -> None:
-        """Wait briefly while the thread of `publish_scores` scores the rows that `graph` appends.
+        """Wait briefly while the thread of `publish_scores` scores the changes of `graph`.
 
         An ingest calls it before its other work, which would compete for the cores and the GIL.
         """
@@ -171,7 +172,9 @@ class ScorePublisher:
         try:
             if (
                 self._model_version
-                and graph.count_shared_rows(earlier)
+                and graph.snapshot > earlier.snapshot
+                and graph.feature_names == earlier.feature_names
+                and has_same_node_indices(graph, earlier)
                 and self._epochs.read_revision() == self._epochs_revision
                 and self._scorer.epoch.is_valid_for(graph)
             ):
@@ -214,7 +217,7 @@ class ScorePublisher:
             self._start_pass(1)
 
     def _advance_graph(self, graph: Graph, examples: Examples | None, epoch: Epoch) -> None:
-        """Publish the accounts of the appended rows. The other changed ones become pending.
+        """Publish the accounts of the appended rows, or else a file of the other changed ones.
 
         `epoch` applies only if a new scorer is needed.
         """
@@ -231,7 +234,7 @@ class ScorePublisher:
         endpoints = list_distinct_nodes((appended.src, appended.dst), graph.node_count)
         is_appended = np.isin(nodes, endpoints, assume_unique=True, kind="sort")
         self._pending_nodes = np.concatenate((nodes[is_appended], nodes[~is_appended]))
-        self._publish_pending_nodes(int(is_appended.sum()))
+        self._publish_pending_nodes(int(is_appended.sum()) or _FILE_ROW_COUNT)
 
     def _publish_pending_nodes(self, count: int) -> None:
         """Publish the accounts among the first `count` pending nodes."""
