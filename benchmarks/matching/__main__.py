@@ -18,6 +18,7 @@ from pathlib import Path
 import msgspec
 
 from benchmarks.matching.replay import replay_matching
+from benchmarks.matching.vendor import parse_defect
 from benchmarks.stream_detection.generators import parse_consortia
 from benchmarks.stream_detection.summary import (
     summarize_outcomes,
@@ -42,6 +43,7 @@ def main() -> None:
     parser.add_argument("--set", type=parse_setting, action="append", default=[])
     parser.add_argument("--with-detector", action="store_true", help="also run all other tests")
     parser.add_argument("--period", type=int, default=1, help="every so many banks take part")
+    parser.add_argument("--vendor-defect", type=parse_defect, metavar="KIND:RATE:FIRST:LAST")
     parser.add_argument("--processes", type=int, default=4)
     parser.add_argument("--quick", action="store_true")
     arguments = parser.parse_args()

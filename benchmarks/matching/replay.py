@@ -8,6 +8,7 @@ import numpy as np
 import polars as pl
 
 from benchmarks.matching.network import MatchingNetwork
+from benchmarks.matching.vendor import add_defect
 from benchmarks.stream_detection.evaluation import _remove_scores
 from benchmarks.stream_detection.generators import Locations, load_feeds
 from benchmarks.stream_detection.replay import BankRun, decide_consortium, replay_consortium
@@ -44,6 +45,8 @@ class SnapshotSeries:
 def replay_matching(arguments: argparse.Namespace, consortium) -> tuple[dict, list[str], dict]:
     """Return the outcomes of `consortium` by variant, its events, and the highest costs."""
     bank_ids, feeds = load_feeds(consortium, Locations(arguments.cache, arguments.streams, None))
+    if arguments.vendor_defect:
+        feeds = add_defect(bank_ids, feeds, arguments.vendor_defect)
     network = MatchingNetwork(bank_ids[:: arguments.period], Parameters(**dict(arguments.set)))
     if arguments.with_detector:
         variants = _replay_with_detector(feeds, network)

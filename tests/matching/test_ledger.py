@@ -25,6 +25,10 @@ from fedspectra.matching.ledger import (
         ([(10, OWN, DEBIT), (90, PEER, CREDIT)], [DELAYED, DELAYED]),
         ([(10, OWN, DEBIT), (10, PEER, DEBIT)], [UNMATCHED, UNMATCHED]),
         ([(10, PEER, DEBIT), (12, PEER, CREDIT)], [DISCARDED, DISCARDED]),
+        (
+            [(10, OWN, DEBIT), (12, OWN, CREDIT), (13, PEER, DEBIT), (90, PEER, CREDIT)],
+            [DELAYED, PROMPT, PROMPT, DELAYED],
+        ),
         ([(10, OWN, CREDIT), (12, OWN, DEBIT)], [UNMATCHED, UNMATCHED]),
         ([(10, OWN, DEBIT), (10, PEER, CREDIT), (11, OWN, CREDIT)], [PROMPT, PROMPT, UNMATCHED]),
         ([(10, PEER, CREDIT), (90, OWN, DEBIT), (91, PEER, CREDIT)], [UNMATCHED, PROMPT, PROMPT]),
@@ -38,6 +42,7 @@ from fedspectra.matching.ledger import (
         "batch",
         "opposite_payments",
         "reversal",
+        "collision_with_a_debit_in_flight",
         "credit_before_debit",
         "contra_entry",
         "collision_with_a_lost_row",

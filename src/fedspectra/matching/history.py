@@ -81,7 +81,7 @@ def learn_pair(
     if is_usable[REFERENCE] and (not is_usable[ACCOUNTS] or is_better.sum() == 1):
         kind = REFERENCE
         keyless_shares = _compute_keyless_shares(rows_by_kind, counts[kind])
-    unmatched_rows = histories[kind][histories[kind]["state"] == UNMATCHED]
+    unmatched_rows = histories[kind][np.isin(histories[kind]["state"], (UNMATCHED, DISCARDED))]
     return PairHistory(kind, counts[kind], keyless_shares, unmatched_rows, row_count)
 
 

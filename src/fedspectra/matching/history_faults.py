@@ -13,7 +13,7 @@ _REFERENCE_SHARE, _MIN_REFERENCE_COUNT = 0.3, 3
 _MIN_PEER_COUNT, _MIN_LASTING_PEER_COUNT = 5, 8
 _MAX_PAIR_ROWS = 7000
 """A pair with more rows in the history has no greater weight."""
-_MIN_DAY_ROWS, _MIN_EXPECTED_ROWS = 5, 20
+_MIN_DAY_ROWS = 5
 _MIN_EARLIER_DAYS = 2
 _MAX_VOLUME_CHANGE = 0.25
 """Two days are comparable if the logarithms of their numbers of rows differ by at most this."""
@@ -62,14 +62,14 @@ def _search_pairs(
     lasting_rate, latest = parameters.lasting_rates[holder], bound_shares(slice(1), 2)
     if not is_accepted and len(pairs) >= _MIN_LASTING_PEER_COUNT and len(days) > _MIN_EARLIER_DAYS:
         medians = np.median(shares, axis=0)
-        lowest = np.minimum(bound_shares(slice(None), -deviation), medians)
+        lowest = np.minimum(bound_shares(slice(1, None), -deviation), medians)
         # Debits in flight raise the latest days, and fees the credits of all days.
         oldest = bound_shares(slice(-_MIN_EARLIER_DAYS, None), 2)
         lowest = np.minimum(lowest, 1.5 * np.minimum(latest, oldest))
         if (
             lowest.min() > lasting_rate
             and medians.max() < parameters.direction_ratio * medians.min()
-            and not _has_agreeing_peer(pairs, holder, medians.min())
+            and not _has_agreeing_peers(pairs, holder, medians.min())
         ):
             return rates + float(medians.min())
         if holder != OWN and lowest.max() > _MIN_DIRECTION_SHARE:
@@ -80,7 +80,9 @@ def _search_pairs(
         later, earlier = slice(max(index - 1, 1)), slice(index, None)  # The onset's day is mixed.
         # The oldest credits can lack debits that precede the history.
         usual = np.maximum(shares[index:-1].max(axis=0), bound_shares(slice(index, -1), 2))
-        lowest = np.minimum(shares[later].min(axis=0), bound_shares(later, -deviation))
+        lowest = np.minimum(
+            shares[later].min(axis=0), bound_shares(later, -deviation - (index <= 2))
+        )
         margins = (
             lowest - parameters.history_factor * usual - parameters.min_history_rises[index > 2]
         )
@@ -97,14 +99,18 @@ def _search_pairs(
     return rates
 
 
-def _has_agreeing_peer(pairs: Sequence[PairHistory], holder: int, rate: float) -> bool:
-    """Return whether a pair has far fewer unmatched rows than a lasting fault of `rate` leaves.
+def _has_agreeing_peers(pairs: Sequence[PairHistory], holder: int, rate: float) -> bool:
+    """Return whether some pairs have far fewer unmatched credits than a fault of `rate` leaves.
 
     After a merger, most of a bank's counterparties can route its accounts to an outdated code.
     """
-    counts = np.array([each.counts[:, :, holder].sum(axis=(0, 3)) for each in pairs])
-    expected, unmatched = rate * counts[:, ALL_ROWS, CREDIT], counts[:, UNMATCHED_ROWS, CREDIT]
-    return bool(np.any((expected >= _MIN_EXPECTED_ROWS) & (unmatched < expected / 4)))
+    counts = np.array([each.counts[:, :, holder, CREDIT].sum(axis=(0, 2)) for each in pairs])
+    rows = np.minimum(counts[:, ALL_ROWS], _MAX_PAIR_ROWS)
+    shares = counts[:, UNMATCHED_ROWS] / np.maximum(counts[:, ALL_ROWS], 1)
+    shares = np.maximum(shares - [each.keyless_shares[holder] for each in pairs], 0)
+    # Poisson log likelihood ratios of a tenth of the rate, which half of the pairs could have.
+    ratios = rows * (0.9 * rate + np.log(0.1) * shares)
+    return bool(np.sum((np.logaddexp(ratios, 0) - np.log(2)).clip(-0.2)) > 0)
 
 
 def _sum_references(
@@ -116,16 +122,18 @@ def _sum_references(
     """
     counts = np.array([each.counts[:, :, holder].sum(axis=3) for each in pairs], np.float64)
     keyless_shares = np.array([each.keyless_shares[holder] for each in pairs])[:, None, None]
-    rows = counts[:, :, ALL_ROWS]
-    unmatched = counts[:, :, UNMATCHED_ROWS] - keyless_shares * rows
+    rows, unmatched = counts[:, :, ALL_ROWS], counts[:, :, UNMATCHED_ROWS]
     sizes, failures = (
         each.sum(axis=(1, 2))[:, None] - each.sum(axis=2) for each in (rows, unmatched)
     )
     means = failures.sum(axis=0) / (sizes.sum(axis=0) + 1)
-    shares = (failures + 10 * means) / (sizes + 10)
-    count = max(int(_REFERENCE_SHARE * len(pairs)), _MIN_REFERENCE_COUNT)
-    is_reference = shares.argsort(axis=0, kind="stable").argsort(axis=0) < count
-    weights = is_reference * np.minimum(_MAX_PAIR_ROWS / (sizes + 1), 1)
+    order = ((failures + 10 * means) / (sizes + 10)).argsort(axis=0, kind="stable")
+    capped = np.take_along_axis(np.minimum(sizes, _MAX_PAIR_ROWS), order, axis=0)
+    is_selected = capped.cumsum(axis=0) - capped < _REFERENCE_SHARE * capped.sum(axis=0)
+    is_selected[:_MIN_REFERENCE_COUNT] = True
+    weights = np.take_along_axis(is_selected, order.argsort(axis=0), axis=0)
+    weights = weights * np.minimum(_MAX_PAIR_ROWS / (sizes + 1), 1)
+    unmatched = unmatched - keyless_shares * rows
     # One peer's own fault or stalled export is no evidence.
     weights[(weights * unmatched[:, :, CREDIT]).argmax(axis=0), np.arange(DAY_COUNT)] = 0
     sums = [np.einsum("pd,pdx->dx", weights, each).clip(0) for each in (rows, unmatched)]

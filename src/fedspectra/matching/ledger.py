@@ -83,11 +83,10 @@ class Ledger:
         )
         return matches
 
-    def replace_peers(self, peers: list[int], history: Records, slot: int) -> None:
-        """Discard the rows of `peers`, and let later rows match the unmatched ones of `history`."""
+    def replace_peers(self, peers: list[int], unmatched: Records, slot: int) -> None:
+        """Discard the rows of `peers`, and let later rows match their `unmatched` history."""
         self.rows["state"][np.isin(self.rows["peer"], peers)] = DISCARDED
         kept = _Pending(*(each[~np.isin(each["cell"] >> 17, peers)] for each in self._pending))
-        unmatched = history[history["state"] == UNMATCHED]
         # Negative serial numbers keep these rows out of the window.
         self._pending, _ = _match_rows(kept, unmatched, 0, -len(unmatched), slot)
 
@@ -121,7 +120,8 @@ def _match_rows(
     unmatched, delayed, matches = _merge_rows(
         pending, rows, cells[order], start + order, first_serial, slot
     )
-    return _Pending(_cancel_reversals(unmatched, rows, first_serial), delayed), matches
+    _discard_reversals(unmatched, rows, first_serial)
+    return _Pending(unmatched, delayed), matches
 
 
 @compile_kernel
@@ -193,25 +193,19 @@ def _merge_rows(
 
 
 @compile_kernel
-def _cancel_reversals(unmatched: Records, rows: Records, first_serial: int) -> Records:
-    """Return `unmatched` without each bank's debits that it has reversed, and their reversals.
+def _discard_reversals(unmatched: Records, rows: Records, first_serial: int) -> None:
+    """Discard each of a bank's `unmatched` debits that it has reversed, and the reversal.
 
-    The other bank never sees a rejected payment. A hash does not depend on the direction.
+    The other bank never sees a rejected payment. A hash does not depend on the direction. Both rows
+    can still match, since their hashes may only collide.
     """
-    size = 0
-    for index in range(len(unmatched)):
-        row, other = unmatched[index], unmatched[max(size - 1, 0)]
-        if size and row["cell"] ^ other["cell"] == 1 and row["holder"] == other["holder"]:
-            is_debit = row["cell"] & 1 == row["holder"]
-            if (other["slot"] - row["slot"]) * (1 if is_debit else -1) >= 0:
-                _set_state(rows, row["serial"] - first_serial, DISCARDED)
-                _set_state(rows, other["serial"] - first_serial, DISCARDED)
-                size -= 1
-                continue
-        if size != index:
-            unmatched[size] = row
-        size += 1
-    return unmatched[:size]
+    for index in range(1, len(unmatched)):
+        first, second = unmatched[index - 1], unmatched[index]
+        if first["cell"] ^ second["cell"] == 1 and first["holder"] == second["holder"]:
+            debit, credit = (first, second) if first["holder"] == OWN else (second, first)
+            if debit["slot"] <= credit["slot"]:
+                _set_state(rows, debit["serial"] - first_serial, DISCARDED)
+                _set_state(rows, credit["serial"] - first_serial, DISCARDED)
 
 
 @compile_inline_kernel
