@@ -58,12 +58,12 @@ class Parameters(NamedTuple):
     """The evidence without the most discordant peer must reach `alarm_level` over this."""
     open_level_factor: float = 0.6
     """Multiplies `alarm_level` while there is an alarm, so that a weak one does not flap."""
-    recovery_level: float = 5.0
-    recovery_slots: int = 6
+    recovery_level: float = 8.0
+    recovery_slots: int = 9
     """A fault has ended after this many slots with `recovery_level` of evidence against it."""
     history_deviation: float = 3.5
     """A share in the history must exceed its limit by so many standard errors."""
-    lasting_rates: tuple[float, float] = (0.015, 0.17)
+    lasting_rates: tuple[float, float] = (0.01, 0.17)
     """By holder: the least rate of a fault that spans the history. Banks omit whole products."""
     direction_ratio: float = 4.0
     """The unmatched shares of its two directions differ by at most this factor."""
