@@ -83,7 +83,9 @@ class CounterpartyWorker:
         """Return `update` with the findings about its graph, if they are ready in `timeout` s."""
         self._is_trained.set()
         with suppress(TimeoutError):
-            await asyncio.wait_for(self._rounds.join(), timeout)
+            # Python 3.11's `wait_for` can swallow a cancellation, so the client would keep running.
+            async with asyncio.timeout(timeout):
+                await self._rounds.join()
         if (findings := self._findings.pop(update.graph_version, None)) is None:
             return update
         report = msgspec.structs.replace(
