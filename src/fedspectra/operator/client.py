@@ -192,6 +192,9 @@ class OperatorClient:
             for name, request in requests.items()
             if (enrollment := _plan_enrollment(name, current.get(name), request))
         ]
+        if len(changes) == 1:  # A replica of release 0.3 has only this endpoint.
+            await self._put_enrollment(*changes[0])
+            return
         for start in range(0, len(changes), MAX_BATCH_LENGTH):
             batch = dict(changes[start : start + MAX_BATCH_LENGTH])
             change = EnrollmentChanges(operation_id=secrets.token_hex(16), enrollments=batch)
