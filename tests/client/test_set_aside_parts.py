@@ -8,14 +8,14 @@ import pytest
 from msgspec.structs import replace
 
 from fedspectra.cli.bank_status import print_bank_status
+from fedspectra.cli.status import format_status
 from fedspectra.client.health import Health
 from fedspectra.client.model_cache import save_model_version
-from fedspectra.detection.explanation import find_monitoring_limit
 from fedspectra.detection.incident_reports import create_reports
 from fedspectra.transport import webhook
 from tests.support.client.bank_files import DUPLICATE_DIAGNOSIS
 from tests.support.client.notifier import run_notifier
-from tests.support.coordinator.cluster import run_cluster
+from tests.support.coordinator.cluster import create_update, run_cluster
 from tests.support.coordinator.incidents.rounds import BANKS
 from tests.support.signature.stream.running_bank import RunningBank
 from tests.support.webhooks import run_receiver
@@ -30,16 +30,16 @@ async def test_update_and_status_show_a_refused_part_until_it_is_corrected(
     async def script(run_round):
         await run_round(files.create_version(0))
         files.append_part()
-        assert not (await run_round(files.create_version(1))).report.feed.has_set_aside_parts
+        assert not (await run_round(files.create_version(1))).report.set_aside_tables
         files.append_part()
         (rows := pl.read_parquet(path)).rename({"src": "sender"}).write_parquet(path)
         update = await run_round(files.create_version(2))
-        assert find_monitoring_limit(None, (), update.report.feed) == "invalid parts set aside"
+        assert update.report.set_aside_tables == ("transfers",)
         flagged = files.create_version(3, update, DUPLICATE_DIAGNOSIS)
         save_model_version(client.config.state_directory, flagged)
         print_bank_status(path, as_json=False)
         rows.write_parquet(path)
-        assert not (await run_round(files.create_version(3))).report.feed.has_set_aside_parts
+        assert not (await run_round(files.create_version(3))).report.set_aside_tables
 
     await run_rounds(script)
 
@@ -75,17 +75,28 @@ async def test_webhook_gets_one_event_while_a_table_has_refused_parts(tmp_path, 
     assert [each["event"] for each in receiver.notifications].count("input_set_aside") == 1
 
 
+async def test_operator_sees_the_tables_also_of_a_bank_without_a_feed(tmp_path):
+    async with run_cluster(tmp_path, BANKS) as cluster:
+        update = create_update()
+        report = replace(update.report, set_aside_tables=("accounts", "transfers"))
+        await cluster.submit("a", 0, dataclasses.replace(update, report=report))
+        await cluster.run_round(0, "b")
+
+        text = format_status(await cluster.get_status())
+
+    assert "limited monitoring (files of accounts and transfers set aside): a\n" in text
+
+
 @pytest.mark.parametrize(("invalid_count", "later_count"), [(12, 0), (3, 9)])
 @pytest.mark.parametrize("is_reported", [False, True])
 def test_incident_names_the_refused_parts(tmp_path, invalid_count, later_count, is_reported):
     bank = RunningBank(tmp_path)
     bank.run_steps(12)
+    bank.set_aside_tables = ("transfers",) * is_reported
 
     for index in range(invalid_count + later_count):
         renamed = {"src": "sender"} if index < invalid_count else {}
         bank.run_steps(1, lambda rows, renamed=renamed: rows.rename(renamed), has_rounds=False)
-        feed = replace(bank.report.feed, has_set_aside_parts=is_reported)
-        bank.report = replace(bank.report, feed=feed)
         bank.run_round()
 
     reports = create_reports(bank.entry, 0)

@@ -8,6 +8,8 @@ import msgspec
 if TYPE_CHECKING:
     from fedspectra.client.status import BankStatus
 
+_LISTED_PROBLEM_COUNT = 5
+
 
 def print_bank_status(config: Path, as_json: bool) -> None:
     """Print the status of the bank whose TOML file is `config`."""
@@ -42,6 +44,8 @@ def _format_status(status: "BankStatus") -> str:
         ]
     elif status.flagged is not None:
         rows.append(("Flagged", "no"))
-    rows += [("PROBLEM", text) for text in status.problems]
+    rows += [("PROBLEM", text) for text in status.problems[:_LISTED_PROBLEM_COUNT]]
+    if (count := len(status.problems) - _LISTED_PROBLEM_COUNT) > 0:
+        rows.append(("PROBLEM", f"{count:,} more, which --json lists"))
     rows += [("WARNING", text) for text in status.model_warnings]
     return "\n".join(f"{label:<10}{text}" for label, text in rows)

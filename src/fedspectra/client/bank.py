@@ -226,12 +226,7 @@ class Client:
             self._ingested_source, pinned.graph, self.read_clock(), self._entry
         )
         train = partial(
-            create_update,
-            pinned,
-            model_version,
-            self.client_id,
-            observed_at=observed_at,
-            has_set_aside_parts="transfers" in self.health.refusals,
+            create_update, pinned, model_version, self.client_id, observed_at=observed_at
         )
         # Without the bank's scores, the round could lose its quorum and the detector its evidence.
         can_train = self._readiness.can_train(model_version)
@@ -240,6 +235,7 @@ class Client:
         report = msgspec.structs.replace(
             update.report,
             ready_proposal=self._readiness.ready_proposal,
+            set_aside_tables=tuple(sorted(self.health.refusals)),
             holds_version=self.health.hold is not None,
         )
         update = replace(update, report=report)

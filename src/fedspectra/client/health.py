@@ -11,6 +11,7 @@ import numpy as np
 from fedspectra.client.scored_graphs import ScoredGraphs
 from fedspectra.protocol.evidence import SLOT_SECONDS
 from fedspectra.protocol.policy import RoundPolicy
+from fedspectra.protocol.signature import TableName
 from fedspectra.system.files import write_atomically
 
 _FILE_NAME = "health.json"
@@ -46,7 +47,7 @@ class Health(msgspec.Struct, kw_only=True):
     """Of the steps whose latest run failed."""
     input_problems: tuple[str, ...] = ()
     """Why the latest ingest set parts aside, or kept a table's stored rows."""
-    refusals: dict[str, str] = msgspec.field(default_factory=dict)
+    refusals: dict[TableName, str] = msgspec.field(default_factory=dict)
     """By table, the first of `input_problems` that is no conflict."""
     scoring_version: int | None = None
     """The version behind the bank's scores."""

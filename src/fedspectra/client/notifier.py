@@ -18,6 +18,7 @@ from fedspectra.protocol.base import Digest, compute_digest
 from fedspectra.protocol.errors import FedspectraError
 from fedspectra.protocol.kit import ReplicaAddress, read_kit
 from fedspectra.protocol.notification import IncidentReport, Notification
+from fedspectra.protocol.signature import TableName
 from fedspectra.protocol.update import ModelVersion
 from fedspectra.system.files import write_atomically
 from fedspectra.transport import Transport
@@ -95,7 +96,7 @@ class Notifier:
         self._version = 0
         self._has_events = asyncio.Event()
         self._outage_times: dict[str, int] = {}
-        self._refusal_times: dict[str, int] = {}
+        self._refusal_times: dict[TableName, int] = {}
         self._unreachable_replicas: dict[str, ReplicaAddress] = {}
         """By the id of their notification."""
 

@@ -52,7 +52,9 @@ def read_bank_status(config: ClientConfig) -> BankStatus:
         flagged=entry.flagged if entry else None,
         trust=entry.trust if entry else None,
         weight=entry.weight if entry else None,
-        monitoring_limit=find_monitoring_limit(entry.release, entry.evidence, entry.feed)
+        monitoring_limit=find_monitoring_limit(
+            entry.release, entry.evidence, entry.feed, entry.set_aside_tables
+        )
         if entry
         else None,
         incident=next((each for each in reports if each.ended_at is None), None),

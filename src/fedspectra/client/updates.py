@@ -26,7 +26,6 @@ def create_update(
     *,
     skip_training: bool = False,
     observed_at: float | None = None,
-    has_set_aside_parts: bool = False,
 ) -> Update:
     """Train `model_version` on `pinned`, and return the result with the scores of `pinned`.
 
@@ -45,10 +44,7 @@ def create_update(
         )
     report = create_report(pinned, model_version.entry)
     if report.feed and observed_at is not None:
-        feed = replace(
-            report.feed, observed_at=int(observed_at), has_set_aside_parts=has_set_aside_parts
-        )
-        report = replace(report, feed=feed)
+        report = replace(report, feed=replace(report.feed, observed_at=int(observed_at)))
     if policy.weighting.aggregation == "fedsdr":
         # That baseline is defined on all nodes, although hubs make it reveal their degree.
         score = float(f"{compute_degree_laplacian(pinned.graph, includes_hubs=True):.3g}")

@@ -137,7 +137,7 @@ class Detector:
         counted = add_evidence(bank, contribution.evidence, context, other_findings, feed)
         if feed:
             has_delivered = any(each.weight for each in counted.get(STREAM_SOURCE, ()))
-            for interval in _observe_feed(bank, feed, has_delivered, contribution.snapshot):
+            for interval in _observe_feed(bank, feed, has_delivered, contribution):
                 add_interval(bank, CLOCK_SOURCE, interval, context, other_findings)
 
         findings = [*list_findings(bank, context), *other_findings]
@@ -149,7 +149,7 @@ class Detector:
             bank.incidents = apply_corrections(bank.incidents, contribution.feed.corrections)
         diagnosis = None
         if incident := get_open_incident(bank.incidents):
-            if feed and feed.has_set_aside_parts:
+            if "transfers" in contribution.set_aside_tables:
                 incident = replace(incident, has_set_aside_parts=True)
                 bank.incidents = (*bank.incidents[:-1], incident)
             diagnosis = Diagnosis(
@@ -166,10 +166,11 @@ class Detector:
 
 
 def _observe_feed(
-    bank: BankState, feed: FeedStatus, has_delivered: bool, snapshot: int
+    bank: BankState, feed: FeedStatus, has_delivered: bool, contribution: Contribution
 ) -> list[Interval]:
     """Advance the two feed states of `bank`, and return the intervals that change their alarms."""
-    bank.delivery, age_score = observe_delivery(bank.delivery, feed, has_delivered)
+    is_refused = "transfers" in contribution.set_aside_tables
+    bank.delivery, age_score = observe_delivery(bank.delivery, feed, has_delivered, is_refused)
     bank.clock, offset_score = observe_clock(bank.clock, feed)
     if offset_score and not (offset_score.rate or has_delivered):
         offset_score = None  # The incident ends with the scored slots, which can lag the offset.
@@ -177,7 +178,7 @@ def _observe_feed(
     return [
         Interval(
             token="",
-            snapshot=snapshot,
+            snapshot=contribution.snapshot,
             start_time=onset if score.rate and onset else bank.data_time,
             end_time=bank.data_time,
             weight=CONCLUSIVE_WEIGHT,

@@ -1,6 +1,6 @@
 """An incident in plain language, for the dashboard, `status` and the bank's log."""
 
-from collections.abc import Container
+from collections.abc import Container, Sequence
 
 from fedspectra.detection.accounts import ACCOUNT_TESTS, COLUMN_STATISTIC
 from fedspectra.detection.statistics import STATISTICS
@@ -53,13 +53,16 @@ def get_advice(fault: Diagnosis | Incident) -> str:
 
 
 def find_monitoring_limit(
-    release: str | None, sources: Container[str], feed: FeedStatus | None
+    release: str | None,
+    sources: Container[str],
+    feed: FeedStatus | None,
+    set_aside_tables: Sequence[str] = (),
 ) -> str | None:
     """Return why some faults cannot be seen in a report with evidence from `sources`, or None."""
     if feed and release and release.startswith("0.3."):
         return "no arrival times"
-    if feed and feed.has_set_aside_parts:
-        return "invalid parts set aside"
+    if set_aside_tables:
+        return f"files of {' and '.join(set_aside_tables)} set aside"
     if feed and feed.is_silent:
         return "silent feed"
     if APPEND_SOURCE in sources:

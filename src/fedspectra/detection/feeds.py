@@ -45,11 +45,12 @@ ClockState = Aligned | Shifted
 
 
 def observe_delivery(
-    state: DeliveryState | None, feed: FeedStatus, has_delivered: bool
+    state: DeliveryState | None, feed: FeedStatus, has_delivered: bool, is_refused: bool = False
 ) -> tuple[DeliveryState | None, Score | None]:
     """Return `state` after a report of `feed`, and the score of `feed_age` if there is one.
 
     `has_delivered` says whether the report had a scored slot of the stream that was counted.
+    `is_refused` says whether the client has set aside parts of the transfers.
     """
     if feed.is_suspended:
         return None, _HEALTHY
@@ -59,8 +60,7 @@ def observe_delivery(
         state = Expected(feed.deadlines)
     if isinstance(state, Expected) and feed.observed_at is not None:
         # A holiday explains a silent feed, but no invalid parts.
-        is_refused = feed.has_set_aside_parts and feed.is_silent
-        if is_refused or feed.observed_at >= state.deadlines.missed_at:
+        if (is_refused and feed.is_silent) or feed.observed_at >= state.deadlines.missed_at:
             return state, _FAULTY
     return state, _HEALTHY if has_delivered else None
 

@@ -120,8 +120,6 @@ class FeedStatus(
     deadlines: Deadlines | None = None
     clock_offset: ClockOffset | None = None
     """Each is None while the client has not observed enough deliveries."""
-    has_set_aside_parts: bool = False
-    """Whether the client refuses delivered part files of the transfers, as for a renamed column."""
     has_baseline: bool = True
     """False while the history is too short for the statistics that need a baseline."""
     corrections: Annotated[tuple[Correction, ...], Meta(max_length=MAX_CORRECTION_COUNT)] = ()

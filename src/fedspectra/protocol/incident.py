@@ -32,7 +32,7 @@ class Incident(Message, frozen=True, kw_only=True, omit_defaults=True):
     remaining_share: float = 1.0
     """The share of its faulty rows that the bank has not corrected since it closed."""
     has_set_aside_parts: bool = False
-    """Whether the bank reported `FeedStatus.has_set_aside_parts` while it was open."""
+    """Whether the bank has set aside parts of its transfers while it was open."""
 
     @property
     def cause(self) -> FaultCause:

@@ -11,7 +11,7 @@ from fedspectra.protocol.incident import Incident
 from fedspectra.protocol.model import Direction, ValidationMetrics
 from fedspectra.protocol.model_change import Initialization
 from fedspectra.protocol.policy import Policy
-from fedspectra.protocol.signature import CounterpartyCounts, Diagnosis, Signature
+from fedspectra.protocol.signature import CounterpartyCounts, Diagnosis, Signature, TableName
 
 MANIFEST_FORMAT_VERSION = 2
 WEIGHTING_RULES = 4
@@ -43,6 +43,7 @@ class Contribution(Message, frozen=True, kw_only=True, omit_defaults=True):
     release: str | None = None
     ready_proposal: int | None = None
     holds_version: bool = False
+    set_aside_tables: tuple[TableName, ...] = ()
     has_faulty_columns: bool = False
     direction: Direction | None = None
     needs_history: bool = False

@@ -31,6 +31,7 @@ ROW_FAULT_KINDS: tuple[FaultKind, ...] = ("duplicate", "phantom", "drop")
 _BankCount = Annotated[int, Meta(ge=0, lt=1 << 20)]
 CounterpartyCounts = tuple[_BankCount, _BankCount]
 """Of a flagged bank: how many counterparties disagree with it, and how many it compares with."""
+TableName = Literal["accounts", "labels", "transfers"]
 
 MIN_ACCOUNT_COUNT = 20
 """Statistics over fewer accounts describe individuals, so such a graph is not reported."""
@@ -172,6 +173,8 @@ class ScoreReport(Message, frozen=True, kw_only=True, omit_defaults=True):
     counterparty_counts: CounterpartyCounts | None = None
     holds_version: bool = False
     """Whether the bank's gate keeps the latest version from scoring its accounts."""
+    set_aside_tables: Annotated[tuple[TableName, ...], Meta(max_length=3)] = ()
+    """The tables of which the client refuses delivered files, as for a renamed column."""
     has_faulty_columns: bool = False
     """Whether the bank has found a fault in a feature column of this graph version."""
 

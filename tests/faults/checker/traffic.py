@@ -76,6 +76,7 @@ class Report(Schema):
     release: Name | None = None
     ready_proposal: int | None = None
     holds_version: bool = False
+    set_aside_tables: tuple[Literal["accounts", "labels", "transfers"], ...] = ()
     has_faulty_columns: bool = False
     counterparty_counts: tuple[int, int] | None = None
 

@@ -160,7 +160,9 @@ def render_bank(
         timeline=_create_timeline(history, entries),
         meanings=MEANINGS,
         monitoring_limit=latest
-        and find_monitoring_limit(latest.release, latest.evidence, latest.feed),
+        and find_monitoring_limit(
+            latest.release, latest.evidence, latest.feed, latest.set_aside_tables
+        ),
         deviations=_list_deviations(entries, STATISTICS),
         incident_deviations=_list_deviations(opening_entries, filter(STATISTICS.get, evidence)),
         incident_timeline=_create_timeline(opening_history, opening_entries),

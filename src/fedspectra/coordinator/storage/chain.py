@@ -72,6 +72,7 @@ class _EntryOutline(msgspec.Struct):
     release: str | None = None
     ready_proposal: int | None = None
     holds_version: bool = False
+    set_aside_tables: tuple[str, ...] = ()
 
 
 _ENTRY_DECODER = msgspec.json.Decoder(_EntryOutline)
@@ -463,7 +464,9 @@ class VersionChain:
                 bytes(raw),
                 outline.diagnosis,
                 outline.release,
-                find_monitoring_limit(outline.release, outline.evidence, outline.feed),
+                find_monitoring_limit(
+                    outline.release, outline.evidence, outline.feed, outline.set_aside_tables
+                ),
                 round(math.expm1(min(size, 40))) if (size := outline.scores.accounts) else None,
                 outline.ready_proposal,
                 outline.holds_version,

@@ -133,6 +133,7 @@ def _create_contribution(
         release=report.release,
         counterparty_counts=report.counterparty_counts,
         ready_proposal=report.ready_proposal,
+        set_aside_tables=report.set_aside_tables,
         holds_version=report.holds_version,
         has_faulty_columns=report.has_faulty_columns,
         direction=direction,

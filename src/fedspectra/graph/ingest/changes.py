@@ -3,14 +3,14 @@
 from collections.abc import Container, Mapping, Sequence
 from dataclasses import dataclass, field
 from itertools import dropwhile, takewhile
-from typing import Literal, get_args
+from typing import get_args
 
 import msgspec
 
+from fedspectra.protocol.signature import TableName as TableName
 from fedspectra.tables import BankSource, Part
 from fedspectra.tables.context import PARTITION_FORMAT
 
-TableName = Literal["accounts", "labels", "transfers"]
 TABLE_NAMES: tuple[TableName, ...] = get_args(TableName)
 
 

@@ -11,7 +11,7 @@ class Silence:
     deadlines: list[int] | None = None
     is_excused: bool = False
 
-    def check_feed(self, feed: dict, has_delivered: bool) -> bool | None:
+    def check_feed(self, feed: dict, has_delivered: bool, tables: list[str]) -> bool | None:
         """Return whether `feed_age` is faulty, or None if the entry does not decide that."""
         if has_delivered or feed.get("is_suspended"):
             self.deadlines, self.is_excused = None, False
@@ -21,10 +21,9 @@ class Silence:
             self.deadlines = feed.get("deadlines") or self.deadlines
         if self.deadlines and feed.get("observed_at", -math.inf) >= self.deadlines[1]:
             return True
-        if self.deadlines and feed.get("has_set_aside_parts") and feed.get("deadlines"):
-            return feed["observed_at"] > feed["deadlines"][0] + 600 or (
-                False if has_delivered else None
-            )
+        if self.deadlines and "transfers" in tables and feed.get("deadlines"):
+            is_silent = feed.get("observed_at", -math.inf) > feed["deadlines"][0] + 600
+            return is_silent or (False if has_delivered else None)
         return False if has_delivered else None
 
     def list_findings(self, feed: dict) -> list[Finding]:

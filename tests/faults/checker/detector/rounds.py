@@ -132,10 +132,11 @@ class Detector:
                         bank.add_substitute(source, interval, current, findings)
         if feed := entry.get("feed"):
             jump_time = [*feed.get("clock_offset", ()), None, None][1]
+            tables = entry.get("set_aside_tables", [])
             is_shifted = bank.clock.check_feed(feed)
             for name, is_faulty, onset in (
                 ("clock_offset", is_shifted if has_delivered else is_shifted or None, jump_time),
-                ("feed_age", bank.silence.check_feed(feed, has_delivered), None),
+                ("feed_age", bank.silence.check_feed(feed, has_delivered, tables), None),
             ):
                 if is_faulty is not None and is_faulty != (name in bank.accumulators):
                     interval = {

@@ -57,6 +57,7 @@ class RunningBank:
         self.accounts = directory / "accounts.parquet"
         self.feed.account_ids.to_frame("account_id").write_parquet(self.accounts)
         self.source = BankSource(accounts=self.accounts, transfers=self.parts, settle_seconds=0)
+        self.set_aside_tables = ()
         self.entry, self.entries, self.step = None, [], 0
         self._state = create_initial_state()
         history = self.get_rows(0)
@@ -118,6 +119,7 @@ class RunningBank:
         evidence = {"stream": self.report.select_evidence(self._get_cursor())}
         fields = {"base_version": len(self.entries), "snapshot": self.graphs.get_latest().snapshot}
         contributions = [create_contribution("0", evidence=evidence, feed=feed, **fields)]
+        contributions[0] = replace(contributions[0], set_aside_tables=self.set_aside_tables)
         time = self.time
         interval = Interval(token=str(time), snapshot=1, start_time=time, end_time=time)
         fields["feed"] = FeedStatus(window_start=0, latest_time=time)
