@@ -33,12 +33,14 @@ async def test_update_and_status_show_a_refused_part_until_it_is_corrected(
         assert not (await run_round(files.create_version(1))).report.set_aside_tables
         files.append_part()
         (rows := pl.read_parquet(path)).rename({"src": "sender"}).write_parquet(path)
+        (copy := path.with_stem("3")).write_bytes(path.read_bytes())
         update = await run_round(files.create_version(2))
         assert update.report.set_aside_tables == ("transfers",)
         flagged = files.create_version(3, update, DUPLICATE_DIAGNOSIS)
         save_model_version(client.config.state_directory, flagged)
         print_bank_status(path, as_json=False)
         rows.write_parquet(path)
+        copy.unlink()
         assert not (await run_round(files.create_version(3))).report.set_aside_tables
 
     await run_rounds(script)
@@ -46,7 +48,7 @@ async def test_update_and_status_show_a_refused_part_until_it_is_corrected(
     lines = dict(line.split(maxsplit=1) for line in capsys.readouterr().out.splitlines())
     assert (lines["Client"], lines["Trust"]) == ("running", "0.05, weight 0.5")
     assert "duplicates of about 30%" in lines["FLAGGED"]
-    assert lines["PROBLEM"].startswith(f'{path}: column "src" not found')
+    assert lines["PROBLEM"].startswith(f'{path} (and 1 more): column "src" not found')
 
 
 def test_status_of_a_client_that_has_never_run(client, capsys, monkeypatch, tmp_path):

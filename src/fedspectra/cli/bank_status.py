@@ -1,5 +1,6 @@
 """`status BANK_TOML`: a bank's own client, trust and input problems."""
 
+from collections.abc import Iterator
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -44,8 +45,21 @@ def _format_status(status: "BankStatus") -> str:
         ]
     elif status.flagged is not None:
         rows.append(("Flagged", "no"))
-    rows += [("PROBLEM", text) for text in status.problems[:_LISTED_PROBLEM_COUNT]]
-    if (count := len(status.problems) - _LISTED_PROBLEM_COUNT) > 0:
+    groups = [*_group_problems(status.problems)]
+    rows += [("PROBLEM", text) for text in groups[:_LISTED_PROBLEM_COUNT]]
+    if (count := len(groups) - _LISTED_PROBLEM_COUNT) > 0:
         rows.append(("PROBLEM", f"{count:,} more, which --json lists"))
     rows += [("WARNING", text) for text in status.model_warnings]
     return "\n".join(f"{label:<10}{text}" for label, text in rows)
+
+
+def _group_problems(problems: list[str]) -> Iterator[str]:
+    """Yield one text for all of `problems` that differ only in the file that they start with."""
+    from fedspectra.tables.settings import append_toml_lines
+
+    groups: dict[str, list[str]] = {}
+    for text in problems:
+        groups.setdefault(text.partition(": ")[2] or text, []).append(text)
+    for first, *others in groups.values():
+        suffix = f" (and {len(others):,} more)" if others else ""
+        yield append_toml_lines(first.replace(": ", f"{suffix}: ", 1))

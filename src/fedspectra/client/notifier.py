@@ -21,6 +21,7 @@ from fedspectra.protocol.notification import IncidentReport, Notification
 from fedspectra.protocol.signature import TableName
 from fedspectra.protocol.update import ModelVersion
 from fedspectra.system.files import write_atomically
+from fedspectra.tables.settings import append_toml_lines
 from fedspectra.transport import Transport
 from fedspectra.transport.configuration import ConfigurationStore
 from fedspectra.transport.webhook import deliver_notification, report_conditions
@@ -162,7 +163,8 @@ class Notifier:
             Notification(
                 id=f"{kit.name}-{table}-set-aside-since-{since}",
                 event="input_set_aside",
-                text=f"{kit.name} has set aside files of its {table} table: {refusals[table]}",
+                text=f"{kit.name} has set aside files of its {table} table: "
+                + append_toml_lines(refusals[table]),
             )
             for table, since in self._refusal_times.items()
         )

@@ -58,10 +58,13 @@ def observe_delivery(
         state = None
     if feed.deadlines and not isinstance(state, Excused):
         state = Expected(feed.deadlines)
-    if isinstance(state, Expected) and feed.observed_at is not None:
+    if (
+        isinstance(state, Expected)
+        and feed.observed_at is not None
         # A holiday explains a silent feed, but no invalid parts.
-        if (is_refused and feed.is_silent) or feed.observed_at >= state.deadlines.missed_at:
-            return state, _FAULTY
+        and (feed.observed_at >= state.deadlines.missed_at or (is_refused and feed.is_silent))
+    ):
+        return state, _FAULTY
     return state, _HEALTHY if has_delivered else None
 
 
