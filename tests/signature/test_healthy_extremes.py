@@ -22,6 +22,13 @@ def test_uniform_degrees_are_not_flat_hubs(row_count):
     assert [measure_caps(graph)["flat_hubs"] for graph in graphs] == [0] * 30
 
 
+def test_largest_of_many_equal_rates_are_not_flat_hubs_by_chance():
+    rng, accounts = np.random.default_rng(0), pl.DataFrame({"account_id": range(300)})
+    draws = (rng.integers(300, size=(40_000, 2)) for _ in range(40))
+    graphs = (build_graph(accounts, pl.DataFrame(each, ["src", "dst"])) for each in draws)
+    assert {measure_caps(graph)["flat_hubs"] for graph in graphs} == {0}
+
+
 @pytest.mark.parametrize("sentinel", [3e38, -1e20, 999_999_999])
 def test_sentinel_in_a_feature_leaves_the_labels_separable(sentinel):
     rng, ids = np.random.default_rng(0), np.arange(ACCOUNT_COUNT)

@@ -10,7 +10,7 @@ from tests.support.weighting.rounds import Consortium
 def send_incidents(consortium, count):
     for _ in range(count):
         assert send_slots(consortium, 3, True).flagged
-        entry = send_slots(consortium, 20, False)
+        entry = send_slots(consortium, 40, False)  # A longer time than any pause of one fault.
     return entry
 
 

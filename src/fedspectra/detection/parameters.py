@@ -50,7 +50,7 @@ class Parameters(msgspec.Struct, frozen=True, kw_only=True):
     """An intermittent fault ends after this multiple of its longest pause, in healthy slots."""
     max_pause_slot_count: float = 12.0
     """A longer pause counts as this one."""
-    max_return_slot_count: float = 18.0
+    max_return_slot_count: float = 36.0
     """A longer time between two incidents is no pause of one fault."""
     unscored_weight: float = 0.1
     """Scales an interval's weight for a statistic without a score, unless it is supporting."""

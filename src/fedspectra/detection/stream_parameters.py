@@ -94,6 +94,8 @@ class StreamParameters(NamedTuple):
     """The rows of each kind that the history needs for `internal_pairs`."""
     closing_error: float = 0.35
     """Their extra error beside closed hours, where payments have their own mix."""
+    weekend_lookback_error: float = 0.25
+    """The same while the lookback has only a weekend, and so lacks the pairs of businesses."""
     max_account_growth: float = 1.03
     """A larger growth of the accounts table, as by a merger, suspends the tests of new accounts."""
     max_faulty_lookback_share: float = 0.03

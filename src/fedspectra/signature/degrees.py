@@ -73,7 +73,9 @@ def measure_caps(graph: Graph) -> Signature:
             shortfall = largest - int(np.sort(degrees)[-FLAT_NODE_COUNT])
             # A limit piles nodes up at the top. The tail of small counts only thins out there.
             top_count = np.count_nonzero(degrees >= largest - shortfall)
-            if 3 * top_count >= np.count_nonzero(degrees >= largest - 2 * shortfall - 1):
+            has_pile = 3 * top_count >= np.count_nonzero(degrees >= largest - 2 * shortfall - 1)
+            # Where all nodes have one Poisson rate, the largest degrees are close by chance.
+            if has_pile and not (shortfall and degrees.var() < 1.5 * degrees.mean()):
                 flatness = max(flatness, 1 - (shortfall + 0.5) / math.sqrt(largest))
     return {"flat_hubs": flatness}
 

@@ -48,3 +48,12 @@ def test_one_gap_is_an_incident_only_after_a_full_page(row_count):
     rows = feed.transfers.filter((STEP != 10) | (pl.int_range(pl.len()).over(STEP) < row_count))
     run = report_feed(replace(feed, transfers=rows))
     assert [each.opened_version for each in run.incidents.values()] == [11] * (row_count == 400)
+
+
+@pytest.mark.parametrize(
+    "columns", [{"dst": DST.shift(1, fill_value=10_000)}, {"src": DST, "dst": SRC}]
+)
+def test_second_leg_of_three_percent_of_the_payments_is_a_phantom(columns):
+    rows = create_feed().transfers
+    added = sample_share(rows.filter(SRC < 10_000), 0.05).with_columns(**columns)
+    assert list_incidents(rows, added) == [("phantom", ["repeated_legs"], False)]

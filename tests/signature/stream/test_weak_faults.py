@@ -1,10 +1,13 @@
 """Faults that one slot does not show, and healthy counter ids that resemble them."""
 
+from dataclasses import replace
+
 import polars as pl
 import pytest
 
+from benchmarks.stream_detection.replay import report_feed
 from tests.support.detection.streams import STEP, replay_rows
-from tests.support.signature.stream.feeds import create_feed
+from tests.support.signature.stream.feeds import ACCOUNT_COUNT, HISTORY_END, create_feed
 
 ROW_NUMBER = pl.int_range(1, pl.len() + 1)
 
@@ -51,3 +54,62 @@ def test_end_of_frequent_short_batches_on_a_quiet_day_is_no_drop():
     rows = rows.filter(ROW_NUMBER.hash(1) % 100 < kept_percent.otherwise(15))
     rows = rows.filter((STEP > 0) | (pl.col("timestamp") < create_feed().start_time - 600))
     assert "thinning" not in list_evidence(replay_rows(rows, rows_per_slot=1200))
+
+
+def test_two_copies_per_ten_rows_are_flagged_within_half_an_hour():
+    settings = {"rows_per_slot": 7, "step_count": 24}
+    rows = create_feed(**settings).transfers
+    copies = rows.filter((STEP >= 6) & (ROW_NUMBER % 5 == 0))
+    assert replay_rows(pl.concat([rows, copies]), **settings).flags[12]
+
+
+def test_phantoms_of_a_tenth_between_own_accounts_are_flagged():
+    rows, is_internal = create_feed().transfers, ROW_NUMBER % 6 == 0
+    rows = rows.with_columns(
+        pl.when(is_internal).then(pl.col("src", "dst") % 10_000).otherwise(pl.col("src", "dst"))
+    )
+    assert not replay_rows(rows).incidents
+    phantoms = rows.filter((STEP >= 6) & (ROW_NUMBER % 10 == 1)).with_columns(
+        src=(ROW_NUMBER.hash(1) % ACCOUNT_COUNT).cast(pl.Int64),
+        dst=(ROW_NUMBER.hash(2) % ACCOUNT_COUNT).cast(pl.Int64),
+    )
+    run = replay_rows(pl.concat([rows, phantoms]))
+    assert list_evidence(run)[0] == "internal_pairs" and run.flags[18]
+    lacks_interbank_rows = STEP.is_between(10, 40) & (pl.max_horizontal("src", "dst") >= 10_000)
+    assert "internal_pairs" not in list_evidence(replay_rows(rows.filter(~lacks_interbank_rows)))
+
+
+def test_truncated_counter_is_flagged_where_credits_have_the_time_of_the_payer():
+    rows = create_feed(rows_per_slot=300).transfers.with_columns(transfer_id=ROW_NUMBER)
+    rows = rows.with_columns(pl.col("timestamp") - 6 * 3600 * (ROW_NUMBER % 5 == 0))
+    assert not replay_rows(rows, rows_per_slot=300).incidents
+    is_kept = (STEP < 6) | (pl.int_range(pl.len()) < 0.92 * pl.len()).over(STEP)
+    assert "id_gaps" in list_evidence(replay_rows(rows.filter(is_kept), rows_per_slot=300))
+
+
+def test_ids_that_arrive_hours_late_with_dates_only_leave_no_gaps():
+    settings = {"step_count": 150, "rows_per_slot": 200, "history_days": 2}
+    rows = create_feed(**settings).transfers.with_columns(
+        pl.col("timestamp") // 86_400 * 86_400, transfer_id=ROW_NUMBER
+    )
+    delay = (ROW_NUMBER.hash(1) % 250 == 0) * (ROW_NUMBER.hash(2) % 120).cast(pl.Int32)
+    rows = rows.with_columns(STEP + delay * (STEP > 0)).filter(STEP <= 150)
+    assert not replay_rows(rows, **settings).incidents
+
+
+def test_backlog_that_began_in_the_history_is_no_drop():
+    rows, slot = create_feed().transfers, (pl.col("timestamp") - HISTORY_END) // 300
+    drain_step = (31 + (slot + 90) // 10).cast(pl.Int32)
+    step = pl.when(slot.is_between(-90, 29)).then(drain_step).otherwise(STEP)
+    assert not replay_rows(rows.with_columns(step=step)).incidents
+
+
+def test_monday_after_a_history_of_three_days_has_no_unknown_pairs():
+    feed, days = create_feed(step_count=288, history_days=3), 3 * 86_400
+    rows = feed.transfers.with_columns(pl.col("timestamp") - days + 43_200)  # From Sunday 21:00.
+    is_business = ((pl.col("timestamp") // 86_400 + 3) % 7 < 5) & (ROW_NUMBER % 6 == 0)
+    is_business &= (pl.col("src") < ACCOUNT_COUNT) & (STEP > 0)
+    supplier = (10_000 + ROW_NUMBER.hash(1) % 2000).cast(pl.Int64)
+    rows = rows.with_columns(dst=pl.when(is_business).then(supplier).otherwise("dst"))
+    feed = replace(feed, transfers=rows, start_time=feed.start_time - days + 43_200)
+    assert not report_feed(feed).incidents

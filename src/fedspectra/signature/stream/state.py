@@ -17,7 +17,12 @@ from fedspectra.detection.stream_statistics import (
     NEW_PAIRS,
 )
 from fedspectra.graph.version import Graph
-from fedspectra.protocol.evidence import SLOT_SECONDS, SLOTS_PER_DAY
+from fedspectra.protocol.evidence import (
+    EPOCH_HOUR_OF_WEEK,
+    HOURS_PER_WEEK,
+    SLOT_SECONDS,
+    SLOTS_PER_DAY,
+)
 from fedspectra.protocol.incident import Incident
 from fedspectra.signature.feed.timing import FeedTiming
 from fedspectra.signature.stream.arrivals import Arrivals, Batch
@@ -32,11 +37,13 @@ from fedspectra.signature.stream.measures import STATISTIC_INDICES
 from fedspectra.signature.stream.measures.base import Conditions
 from fedspectra.signature.stream.profile import Profile
 from fedspectra.signature.stream.reader import History, ReadPlan, describe_columns
-from fedspectra.signature.stream.slots import MAX_SLOT_COUNT, Clock
+from fedspectra.signature.stream.slots import HOUR_SECONDS, MAX_SLOT_COUNT, Clock
 
 PROFILE_LIFETIME = 7 * SLOTS_PER_DAY
 """Slots after which the profile is fitted again; sooner if that doubles the history."""
 WARM_UP_SLOT_COUNT = 18
+_FRIDAY_NOON = -60
+"""In hours from Monday 00:00."""
 
 
 class MonitorState(msgspec.Struct, kw_only=True):
@@ -176,8 +183,11 @@ def describe_conditions(incidents: Sequence[Incident], plan: ReadPlan, time: flo
         or (each.kind == "phantom" and not each.is_open)
     ]
     lookback_start = time - SLOT_SECONDS * plan.lookback / plan.rows_per_slot
+    hour = (time / HOUR_SECONDS + EPOCH_HOUR_OF_WEEK) % HOURS_PER_WEEK
+    lookback_hour = hour - (time - lookback_start) / HOUR_SECONDS
     return Conditions(
         alarms=incident.evidence if incident else (),
+        has_weekend_lookback=hour < 30 and _FRIDAY_NOON < lookback_hour < 6,
         is_lookback_frozen=is_frozen,
         faulty_lookback_share=compute_faulty_share(distorting, lookback_start, time),
     )

@@ -150,7 +150,7 @@ class EvidenceRecord:
         ends = [each.ended_at for each in self.incidents if name in each.names and each.ended_at]
         if STATISTICS[name].source == "stream" and ends and accumulator.started_at:
             seconds = accumulator.started_at - ends[-1]
-            accumulator.longest_pause = clip_value(seconds / 300, 0, 12) if seconds <= 5400 else 0
+            accumulator.longest_pause = clip_value(seconds / 300, 0, 12) if seconds <= 10_800 else 0
 
     def _delete_recovered(self) -> int | None:
         """Return the latest `recovered_at` of the deleted accumulators."""

@@ -54,6 +54,8 @@ class Conditions(NamedTuple):
     """Whether pairs are not being learned, because the open incident has unknown ones."""
     faulty_lookback_share: float = 0.0
     """The share of the lookback's true rows that faults have removed or replaced."""
+    has_weekend_lookback: bool = False
+    """Whether it is a Monday whose lookback is too short to reach the last working day."""
     delivered_row_count: int | None = None
     """The rows of the delivery that ends with these slots, if one does."""
     waiting_ids: Int64Array = np.empty(0, np.int64)

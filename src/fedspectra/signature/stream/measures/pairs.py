@@ -108,7 +108,7 @@ class InternalPairs(Measure):
     """Sums the unknown pairs of own accounts, which no counterparty sees, as `DormantPairs` does.
 
     The same customers also pay other banks, and own accounts that they know. A phantom raises the
-    sum relative to both, whereas an interbank outage or a drop changes only the first.
+    sum relative to both, whereas a drop changes only the first. A silent channel widens the error.
     """
 
     statistic = stream_statistics.INTERNAL_PAIRS
@@ -136,6 +136,8 @@ class InternalPairs(Measure):
         )
         exposure = self.weight * row_counts
         variance = (self.weight + self.ratios[0]) * (expected + total) / 2
+        lost_counts, channel_counts = slots.activity.channel_sums
+        variance += (exposure * lost_counts / (channel_counts + 1e-9)) ** 2
         return _create_novelty_moments(slots, total - expected, exposure, variance, 1.0)
 
     @staticmethod
@@ -169,6 +171,7 @@ def _create_novelty_moments(
     """
     # A batch of monthly payments has pairs that are older than the lookback.
     rate_errors = 2 * slots.traffic.surges
+    rate_errors += PARAMETERS.weekend_lookback_error * slots.conditions.has_weekend_lookback
     if forecast := slots.traffic.forecast:
         rate_errors = np.maximum(rate_errors, PARAMETERS.closing_error * forecast.is_near_closed)
     errors = np.minimum(rate_errors * exposure, np.abs(total) / _SURGE_DEVIATION)
