@@ -17,11 +17,17 @@ from benchmarks.stream_detection.replay import BankRun, decide_consortium, repla
 from benchmarks.stream_detection.schedules import add_schedules
 from benchmarks.stream_detection.source_totals import add_source_totals
 from benchmarks.stream_detection.summary import Outcomes, collect_outcomes, describe_events
+from fedspectra.detection.matching_statistics import MATCHING_STATISTICS
+from fedspectra.detection.reconciliation.statistics import RECONCILIATION_STATISTICS
 from fedspectra.matching.parameters import PARAMETERS
 from fedspectra.protocol.manifest import Contribution
 from fedspectra.protocol.policy import WeightingPolicy
 
 DETECTOR = "detector"
+_GROUPS = {
+    "matching": {each.name for each in MATCHING_STATISTICS},
+    "other banks": {each.name for each in (*MATCHING_STATISTICS, *RECONCILIATION_STATISTICS)},
+}
 
 
 def evaluate_consortium(
@@ -76,21 +82,23 @@ def _load_runs(
 
 
 def _iter_ablations(runs: list[BankRun]) -> Iterator[tuple[str, list[BankRun]]]:
-    """Yield the runs without each statistic that is evidence of an incident.
+    """Yield the runs without each statistic that is evidence of an incident, and `_GROUPS`.
 
     Only the banks with such an incident are decided again, from their recorded updates.
     """
     names_by_bank = [{name for i in run.incidents.values() for name in i.evidence} for run in runs]
-    for name in sorted(set().union(*names_by_bank)):
+    groups = {name: {name} for name in sorted(set().union(*names_by_bank))} | _GROUPS
+    for label, removed in groups.items():
         changed = {
             run.bank_id: dataclasses.replace(
-                run, contributions=[_remove_scores(each, {name}) for each in run.contributions]
+                run, contributions=[_remove_scores(each, removed) for each in run.contributions]
             )
             for run, names in zip(runs, names_by_bank, strict=True)
-            if name in names
+            if names & removed
         }
-        decide_consortium([*changed.values()], WeightingPolicy())
-        yield f"without {name}", [changed.get(run.bank_id, run) for run in runs]
+        if changed:
+            decide_consortium([*changed.values()], WeightingPolicy())
+            yield f"without {label}", [changed.get(run.bank_id, run) for run in runs]
 
 
 def _remove_scores(contribution: Contribution, names: Collection[str]) -> Contribution:

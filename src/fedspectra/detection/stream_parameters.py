@@ -80,6 +80,8 @@ class StreamParameters(NamedTuple):
     """In a slot with this share of copies, those payments count too."""
     batch_copy_share: float = 0.02
     """The extra error in a surge: a batch books a customer's equal orders at one instant."""
+    batch_leg_share: float = 0.3
+    """The same for equal amounts of one account, per row that the surge has added."""
     repeated_id_ceiling: float = 0.002
     copy_ceilings: tuple[float, float, float] = (0.005, 0.025, 0.05)
     """The largest healthy share of copies: with end-to-end ids, with seconds, and with neither."""
@@ -88,7 +90,7 @@ class StreamParameters(NamedTuple):
 
     # Pairs and accounts.
     min_cell_row_count: int = 50
-    min_cell_mean: float = 0.15
+    min_cell_mean: float = 0.1
     """The fewest rows from which a cell of the pair tests counts, and the floor of its mean."""
     min_internal_row_count: int = 10
     """The rows of each kind that the history needs for `internal_pairs`."""

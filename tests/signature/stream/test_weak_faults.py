@@ -56,11 +56,11 @@ def test_end_of_frequent_short_batches_on_a_quiet_day_is_no_drop():
     assert "thinning" not in list_evidence(replay_rows(rows, rows_per_slot=1200))
 
 
-def test_two_copies_per_ten_rows_are_flagged_within_half_an_hour():
+def test_one_copy_per_slot_is_flagged_within_five_slots():
     settings = {"rows_per_slot": 7, "step_count": 24}
     rows = create_feed(**settings).transfers
-    copies = rows.filter((STEP >= 6) & (ROW_NUMBER % 5 == 0))
-    assert replay_rows(pl.concat([rows, copies]), **settings).flags[12]
+    copies = rows.filter((STEP >= 6) & (ROW_NUMBER % 8 == 0))
+    assert replay_rows(pl.concat([rows, copies]), **settings).flags[10]
 
 
 def test_phantoms_of_a_tenth_between_own_accounts_are_flagged():
@@ -99,15 +99,16 @@ def test_ids_that_arrive_hours_late_with_dates_only_leave_no_gaps():
 
 def test_backlog_that_began_in_the_history_is_no_drop():
     rows, slot = create_feed().transfers, (pl.col("timestamp") - HISTORY_END) // 300
-    drain_step = (31 + (slot + 90) // 10).cast(pl.Int32)
-    step = pl.when(slot.is_between(-90, 29)).then(drain_step).otherwise(STEP)
-    assert not replay_rows(rows.with_columns(step=step)).incidents
+    drain_step = (11 + (slot + 90) // 2).cast(pl.Int32)
+    step = pl.when(slot.is_between(-90, 9)).then(drain_step).otherwise(STEP)
+    batch = create_feed(3, history_days=0, rows_per_slot=1000).transfers.filter(STEP == 30)
+    assert not replay_rows(pl.concat([rows.with_columns(step=step), batch])).incidents
 
 
 def test_monday_after_a_history_of_three_days_has_no_unknown_pairs():
     feed, days = create_feed(step_count=288, history_days=3), 3 * 86_400
     rows = feed.transfers.with_columns(pl.col("timestamp") - days + 43_200)  # From Sunday 21:00.
-    is_business = ((pl.col("timestamp") // 86_400 + 3) % 7 < 5) & (ROW_NUMBER % 6 == 0)
+    is_business = ((pl.col("timestamp") // 86_400 + 3) % 7 < 5) & (ROW_NUMBER % 3 == 0)
     is_business &= (pl.col("src") < ACCOUNT_COUNT) & (STEP > 0)
     supplier = (10_000 + ROW_NUMBER.hash(1) % 2000).cast(pl.Int64)
     rows = rows.with_columns(dst=pl.when(is_business).then(supplier).otherwise("dst"))

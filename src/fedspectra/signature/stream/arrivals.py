@@ -26,6 +26,7 @@ _MIN_CLOCK_ROW_COUNT = 5
 _MIN_SHIFTED_COUNT = 2
 """Consecutive late deliveries that count as live rows under a shifted clock."""
 _MIN_SPLIT_SHARE = 0.1
+_MAX_BREAK_SHARE = 0.1
 _SPLIT_MEMORY_SECONDS = 8 * DAY_SECONDS
 
 
@@ -49,11 +50,15 @@ class Backlog(NamedTuple):
     last_end: float
     last_arrived_at: float | None
     """`Arrivals.end`, and the arrival time, when rows of the pause last arrived."""
+    is_draining: bool = False
+    """Whether any have. A long backlog then has breaks of its own, as its pause had."""
 
     def is_open(self, end: float, observation: FeedObservation) -> bool:
         """Return whether neither the feed's `end` nor the time has passed the allowed lateness."""
         elapsed = (observation.time or 0) - (self.last_arrived_at or np.inf)
-        return max(end - self.last_end, elapsed) < observation.schedule.allowed_lateness
+        break_seconds = self.is_draining * _MAX_BREAK_SHARE * (self.end - self.start)
+        timeout = max(observation.schedule.allowed_lateness, break_seconds)
+        return max(end - self.last_end, elapsed) < timeout
 
 
 class Arrivals(msgspec.Struct, kw_only=True):
@@ -142,7 +147,7 @@ class Arrivals(msgspec.Struct, kw_only=True):
             self.unconfirmed_end = find_extent(future)[1] if is_candidate else None
             # Earlier deliveries had live rows beside a backlog that began before any was observed.
             later_counts = [np.sum(t > self.end + LATE_SECONDS) for t in (unscored_times, times)]
-            if later_counts[0] > 2 * later_counts[1] and recent[0] < self.end + period:
+            if later_counts[0] > later_counts[1] and recent[0] < self.end + period:
                 delay = max(delay, max([self.end, *ends]) - self.end)
         is_split = np.count_nonzero((times > self.last_start) & (times <= self.end - LATE_SECONDS))
         if is_split > _MIN_SPLIT_SHARE * self.last_row_count + _MIN_CLOCK_ROW_COUNT:
@@ -170,7 +175,7 @@ class Arrivals(msgspec.Struct, kw_only=True):
         if backlog := self.backlog:
             drained_count = np.count_nonzero((times > backlog.start) & (times <= backlog.end))
             if drained_count >= _MIN_SPLIT_SHARE * len(times):
-                self.backlog = backlog._replace(last_end=self.end, last_arrived_at=observed_time)
+                self.backlog = Backlog(backlog.start, backlog.end, self.end, observed_time, True)
         is_live = bool(ends) or bool(np.any(recent <= self.end))
         return is_live or is_return or self.late_count >= _MIN_SHIFTED_COUNT
 

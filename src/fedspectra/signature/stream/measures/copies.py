@@ -117,7 +117,8 @@ class RepeatedLegs(_CopyMeasure):
         if rows.transfers.amount is None and not self.is_alarmed(slots):
             return None
         total = rows.sum_by_slot(rows.has_repeated_leg & rows.is_ordinary)
-        return slots.add_surge_variance(Moments(total, rows.sum_by_slot(rows.is_ordinary)))
+        moments = Moments(total, rows.sum_by_slot(rows.is_ordinary))
+        return slots.add_surge_variance(moments, PARAMETERS.batch_leg_share)
 
 
 def _select_ceiling(history: SlotFeatures, ceiling: float) -> float | None:
