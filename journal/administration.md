@@ -27,3 +27,14 @@ A backup held each blob as a file: 1.8 MB per version at 400 banks, where a pack
 copies them back, which before needed 190 GB per year on the restored disk too. `verify` reads packs and 1,024 headers per request, and
 recomputes the weights in up to 16 processes. Splitting the chain into ranges would also spread the decoding, but the checks of
 exactly-once and of rollbacks span the ranges.
+
+The history was 294 versions of `benchmarks.consortium` with 400 banks, at a load of about 45. The runs alternated.
+
+| `verify` | Seconds | CPU seconds of the first process |
+|---|---|---|
+| In one process | 32.5, 34.0, 29.7 | 29.0, 32.6, 27.9 |
+| With 16 more from version 50 on | 16.1, 15.8, 20.9 | 11.3, 11.0, 11.3 |
+
+After those 50 versions, the first process needs about 26 ms per version, which would be 46 minutes for a year. The target is 20, and
+one process would need 3 hours. Decoding a manifest takes 9 ms, reading its blobs 4, and encoding it for a worker 2.
+The backup took 4.7 s. Its packs had 62 KB per version, but 100 banks share each recorded report, so real ones are larger.

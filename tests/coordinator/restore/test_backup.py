@@ -153,8 +153,8 @@ async def test_enrollments_and_audit_log_above_the_etcd_request_limit_are_restor
                 recorded_at=0, operator="", action="enroll", subject="", detail=" ".join(codes)
             )
             entry = create_audit_entry(secrets.token_hex(16), [record])
-            await replica.metadata.change_enrollment(
-                f"b{index}", lambda _, e=enrollment: e, [entry]
+            await replica.metadata.change_enrollments(
+                lambda _, changes={f"b{index}": enrollment}: changes, [entry]
             )
         backup = await back_up(cluster)
         for part in (backup.enrollments, backup.audit_log):
