@@ -36,6 +36,8 @@ _STAGES = {
 def instrument_client(path: Path) -> None:
     """Time `_STAGES`, and each round until the version that counts its update has arrived."""
     from fedspectra.client.bank import Client
+    from fedspectra.client.scoring.incremental import IncrementalScorer
+    from fedspectra.learning.epoch import Epoch
 
     def record_duration(stage: str, started_at: float, **fields: int) -> None:
         with path.open("a") as file:
@@ -57,6 +59,17 @@ def instrument_client(path: Path) -> None:
         owner = pkgutil.resolve_name(f"fedspectra.{owner_name}")
         setattr(owner, attribute, wrap_function(stage, getattr(owner, attribute)))
 
+    def record_epochs(function):
+        def call_function(*arguments):
+            (epoch,) = (each for each in arguments if isinstance(each, Epoch))
+            record_duration("epoch_start", time.monotonic(), version=epoch.version)
+            function(*arguments)
+
+        return call_function
+
+    for name in ("__init__", "schedule_epoch"):
+        setattr(IncrementalScorer, name, record_epochs(getattr(IncrementalScorer, name)))
+
     produce_update, observe_version, start_times = Client.produce_update, Client.observe_version, []
 
     def start_round(client, model_version):
@@ -66,7 +79,7 @@ def instrument_client(path: Path) -> None:
     def finish_round(client, model_version):
         if start_times:
             stage = "round" if len(start_times) > 1 else "first_round"
-            record_duration(stage, start_times[-1], version=model_version.version)
+            record_duration(stage, start_times[-1])
         observe_version(client, model_version)
 
     Client.produce_update, Client.observe_version = start_round, finish_round

@@ -43,10 +43,9 @@ def measure_day(
         bank.wait_until(lambda: len(bank.read_durations().filter(is_new_round)))
         if part_count == 0:
             return {"peak_anonymous_gib": bank.peak_anonymous_gib}
-        # The first version after a start follows another at once, so the gate delays it.
-        bank.wait_until(lambda: len(bank.read_durations().filter(is_new_round)) > 1)
-        _, at, seconds, version = bank.read_durations().filter(is_new_round).row(1)
-        bank.time_pass(version, at + seconds)
+        is_new_epoch = (pl.col("stage") == "epoch_start") & (pl.col("at") > launched_at)
+        bank.wait_until(lambda: len(bank.read_durations().filter(is_new_epoch)) > 1)
+        bank.time_pass(*bank.read_durations().filter(is_new_epoch).select("version", "at").row(1))
         started_at, start_position, prediction = time.monotonic(), bank.read_position(), None
         for index in range(first_index, first_index + part_count):
             time.sleep(pause_seconds)

@@ -49,7 +49,7 @@ class RunningBank:
     def read_position(self) -> int:
         return get_position(max(self.list_score_files()))
 
-    def time_pass(self, version: int, received_at: float) -> None:
+    def time_pass(self, version: int, started_at: float) -> None:
         """Wait until every account has a score of `version` or later."""
 
         def read_version(name: str) -> int:
@@ -61,7 +61,7 @@ class RunningBank:
         earlier = next((name for name in names if read_version(name) < version), None)
         stop = (get_position(earlier) if earlier else 0) + SHARD_COUNT
         self.wait_until(lambda: self.read_position() >= stop)
-        self.record_duration("pass", received_at, time.monotonic() - received_at)
+        self.record_duration("pass", started_at, time.monotonic() - started_at)
 
     def time_part(self, stage: str, **options: int) -> pl.DataFrame:
         """Call `PartFeed.deliver_part(**options)`, and return the new scores of its accounts."""
