@@ -27,8 +27,8 @@ def test_paced_round_waits_only_for_a_late_client_that_can_be_in_time(
     time.now = arrival_time
     clock.observe_state(apply_records(state, [create_batch(UpdateKey(names[0], 5, "x"))]))
     clock.observe_state(state := create_state(counts, names[1:], version=7))
-    decision = decide_seal(state, POLICY.rounds, set(names), clock.arrivals, clock.slow_clients)
-    assert decision.due == 75 if is_awaited else decision.due < 1
+    decision = decide_seal(state, POLICY.rounds, set(names), clock.arrivals, clock.late_durations)
+    assert decision.due == (75 if is_awaited else 0)
 
 
 def test_only_punctual_clients_prolong_the_wait_for_the_others():

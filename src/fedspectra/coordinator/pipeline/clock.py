@@ -5,7 +5,7 @@ import math
 import time
 from collections.abc import Callable, Iterable
 
-from fedspectra.coordinator.rounds.sealing import WAITING_SHARE, Arrivals
+from fedspectra.coordinator.rounds.sealing import Arrivals
 from fedspectra.coordinator.rounds.state import RoundState
 from fedspectra.coordinator.storage.chain import VersionChain
 from fedspectra.protocol.base import ClientId
@@ -17,8 +17,8 @@ class RoundClock:
     def __init__(self, chain: VersionChain, get_max_commit_age: Callable[[float], float]) -> None:
         self.arrivals = Arrivals(0.0, 0.0)
         self.sealed_at: float | None = None
-        self.slow_clients: set[ClientId] = set()
-        """Their latest update came after `WAITING_SHARE` of the interval in which it was begun."""
+        self.late_durations: dict[ClientId, float] = {}
+        """If a client's latest update has missed its round: its time from that round's start."""
         self._round: int | None = None
         self._previous_start = -math.inf
         self._chain = chain
@@ -59,7 +59,7 @@ class RoundClock:
             punctual_clients = self._chain.latest.punctual_clients if self._chain.versions else None
             new_count = len(state.updates) - self._update_count
             new_clients = [*itertools.islice(reversed(state.updates), new_count)]
-            self._update_slow_clients(state, new_clients)
+            self._record_durations(state, new_clients)
             if not self._update_count:
                 self.arrivals = Arrivals(elapsed, elapsed)
             elif punctual_clients is None or not punctual_clients.isdisjoint(new_clients):
@@ -70,14 +70,11 @@ class RoundClock:
         elif self.sealed_at is None:
             self.sealed_at = self.get_elapsed()
 
-    def _update_slow_clients(self, state: RoundState, client_ids: Iterable[ClientId]) -> None:
-        """Note when the updates of `client_ids` have arrived, which is now."""
-        if not self._chain.versions:
-            return
-        limit = WAITING_SHARE * self._chain.latest.policy.rounds.round_interval
-        is_late = math.inf > time.monotonic() - self._previous_start > limit
+    def _record_durations(self, state: RoundState, client_ids: Iterable[ClientId]) -> None:
+        """Note that the updates of `client_ids` have arrived now."""
+        duration = time.monotonic() - self._previous_start
         for client_id in client_ids:
-            if is_late and state.updates[client_id].stored.base_version < state.version:
-                self.slow_clients.add(client_id)
+            if duration < math.inf and state.updates[client_id].stored.base_version < state.version:
+                self.late_durations[client_id] = duration
             else:
-                self.slow_clients.discard(client_id)
+                self.late_durations.pop(client_id, None)

@@ -101,7 +101,11 @@ class RoundDriver:
             return SealDecision("aggregating", self.clock.sealed_at)
         latest, clock = self._chain.latest, self.clock
         return sealing.decide_seal(
-            state, latest.policy.rounds, latest.punctual_clients, clock.arrivals, clock.slow_clients
+            state,
+            latest.policy.rounds,
+            latest.punctual_clients,
+            clock.arrivals,
+            clock.late_durations,
         )
 
     async def run(self) -> None:

@@ -1,7 +1,8 @@
 """When to close the open round. journal/sealing.md has the reasons for the constants."""
 
 import math
-from collections.abc import Set
+from collections.abc import Mapping, Set
+from types import MappingProxyType
 from typing import NamedTuple
 
 from fedspectra.coordinator.rounds.state import RoundState, has_quorum
@@ -11,8 +12,6 @@ from fedspectra.protocol.status import RoundPhase
 
 PUNCTUAL_STALENESS = 1
 """A round waits for the previous round's contributors with at most this staleness."""
-WAITING_SHARE = 0.25
-"""In this first part of a paced round, waiting does not delay the next one."""
 
 _MAX_STRAGGLER_SHARE = 0.04
 _MIN_FAILOVER_SHARE = 0.1
@@ -58,13 +57,13 @@ def decide_seal(
     policy: RoundPolicy,
     punctual_clients: Set[ClientId] | None,
     arrivals: Arrivals,
-    slow_clients: Set[ClientId] = frozenset(),
+    late_durations: Mapping[ClientId, float] = MappingProxyType({}),
 ) -> SealDecision:
     """Return when to seal the open round, and what it waits for until then.
 
     `punctual_clients` is None if the head is not the result of a round. Only they are waited
     for: any other client is known to be slow or down, or is still training on an older version.
-    `slow_clients` have recently needed more than `WAITING_SHARE` of the interval.
+    Nor does a paced round wait if it would end before the `late_durations` of all of them.
     """
     if not can_seal(state, policy):
         return SealDecision("quorum", math.inf)
@@ -80,14 +79,16 @@ def decide_seal(
         return SealDecision("overdue_client", policy.round_deadline)
     expected = state.account_counts.keys() if punctual_clients is None else punctual_clients
     quiet_period = _DEFERRED_QUIET_PERIOD if missing & state.deferrals.keys() else 0.0
+    # In the first quarter of a paced round, waiting does not delay the next one.
+    earliest = policy.round_interval / 4
     if late_clients := missing & expected:
-        late_share = len(late_clients) / len(expected)
-        quiet_period = max(quiet_period, compute_quiet_period(late_share, arrivals.latest))
+        period = compute_quiet_period(len(late_clients) / len(expected), arrivals.latest)
+        end = max(arrivals.latest + period, earliest)
+        if not earliest or any(late_durations.get(each, 0.0) <= end for each in late_clients):
+            quiet_period = max(quiet_period, period)
     if not quiet_period:
         return SealDecision("clients", 0.0)
-    due = arrivals.latest + quiet_period
-    if not (late_clients and late_clients <= slow_clients):
-        due = max(due, WAITING_SHARE * policy.round_interval)
+    due = max(arrivals.latest + quiet_period, earliest)
     return SealDecision("clients", min(due, policy.round_deadline))
 
 
