@@ -75,8 +75,9 @@ class AccessControl:
                 await self._refresh_audit_log()
             elif (
                 identity.role == "bank"
-                and replica.is_ready
+                and replica.is_caught_up
                 and check_enrollment(replica.state, identity.name, identity.key_digest)
+                and replica.is_ready
             ):
                 await replica.metadata.write_barrier()  # Another replica may just have enrolled it.
                 if self.is_unknown_bank(request):

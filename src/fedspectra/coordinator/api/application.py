@@ -1,7 +1,9 @@
 """The API: its routes, and the checks that precede every handler."""
 
 import asyncio
+import functools
 from collections import defaultdict
+from collections.abc import Mapping
 
 from fedspectra.coordinator.api import (
     bank_records,
@@ -132,9 +134,11 @@ class Application:
         is_bank = request.identity.role == "bank"
 
         def check_availability() -> None:
-            if needs_state and (exclusion := replica.config.describe_exclusion()):
-                raise UnavailableError(exclusion)
-            if needs_state and not (replica.is_ready if needs_majority else replica.is_caught_up):
+            if needs_majority:
+                is_available = replica.is_ready
+            else:
+                is_available = replica.is_caught_up and not replica.config.describe_exclusion()
+            if needs_state and not is_available:
                 raise UnavailableError(replica.describe_unreadiness())
             if needs_majority and is_bank:
                 self._steering.check_bank(request.identity.name)
@@ -162,15 +166,20 @@ class Application:
 
 def _find_handler(request: Request) -> Handler:
     """Return the handler of the request's endpoint, if its certificate has a role for it."""
-    method, identity = "GET" if request.method == "HEAD" else request.method, request.identity
+    route, request.path_parameters = _match_route(request.method, request.path)
+    if (identity := request.identity).role not in route.roles:
+        raise RejectedError(
+            "forbidden",
+            f"{request.method} {request.path} needs the role {' or '.join(route.roles)}, "
+            f"but the certificate of {identity.name!r} has the role {identity.role}",
+        )
+    return route.handler
+
+
+@functools.lru_cache(maxsize=64)
+def _match_route(method: str, path: str) -> tuple[Route, Mapping[str, str]]:
+    route_method = "GET" if method == "HEAD" else method
     for route in _ROUTES:
-        if route.method == method and (match := route.pattern.fullmatch(request.path)):
-            if identity.role not in route.roles:
-                raise RejectedError(
-                    "forbidden",
-                    f"{request.method} {request.path} needs the role {' or '.join(route.roles)}, "
-                    f"but the certificate of {identity.name!r} has the role {identity.role}",
-                )
-            request.path_parameters = match.groupdict()
-            return route.handler
-    raise RejectedError("not_found", f"there is no endpoint {request.method} {request.path}")
+        if route.method == route_method and (match := route.pattern.fullmatch(path)):
+            return route, match.groupdict()
+    raise RejectedError("not_found", f"there is no endpoint {method} {path}")

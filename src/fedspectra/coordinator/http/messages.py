@@ -129,18 +129,15 @@ class Request:
 
     def __init__(self, head: RequestHead, connection: Connection) -> None:
         self.identity, self.method, self.path, self.query, self.headers, self.content_length = head
-        self.path_parameters: dict[str, str] = {}
+        self.path_parameters: Mapping[str, str] = {}
         self.unread_bytes = self.content_length
+        match = _USER_AGENT_PATTERN.fullmatch(self.headers.get("User-Agent", ""))
+        self.release: str | None = match[1] if match else None
+        """The release of fedspectra in the User-Agent, or None for another program."""
         self.check_access: Callable[[Request], None] = lambda request: None
         """Called once the body has arrived, because the key may have been revoked meanwhile."""
         self.send_interim_reply = connection.send_interim_reply
         self._connection = connection
-
-    @property
-    def release(self) -> str | None:
-        """The release of fedspectra in the User-Agent, or None for another program."""
-        match = _USER_AGENT_PATTERN.fullmatch(self.headers.get("User-Agent", ""))
-        return match[1] if match else None
 
     def check_length(self, max_bytes: int) -> None:
         """Refuse a body of more than `max_bytes` before reading any of it."""
