@@ -1,5 +1,7 @@
 """No size below the limit of banks halts the commits."""
 
+import asyncio
+from dataclasses import replace
 from types import SimpleNamespace
 
 import numpy as np
@@ -7,12 +9,15 @@ import pytest
 
 from fedspectra.coordinator.certificates import CertificateRegistry
 from fedspectra.coordinator.enrollment import validate_enrollments
+from fedspectra.coordinator.pipeline.validation import validate_update
+from fedspectra.coordinator.rounds.admission import UpdateKey
 from fedspectra.protocol.base import compute_digest
 from fedspectra.protocol.errors import InputError
 from fedspectra.protocol.kit import Enrollment
 from fedspectra.protocol.limits import INACTIVITY_TIMEOUT, MAX_BANK_COUNT, MAX_MODEL_BYTES
 from fedspectra.protocol.wire import read_inactivity_timeout
-from tests.support.coordinator.cluster import run_cluster
+from tests.support.coordinator.cluster import create_update, encode_update, run_cluster
+from tests.support.polling import wait_until
 
 ENROLLMENTS = {f"bank-{n:05}": Enrollment(1 + n, f"{n:064x}") for n in range(MAX_BANK_COUNT)}
 
@@ -50,3 +55,29 @@ async def test_advised_timeout_grows_with_the_number_of_banks(tmp_path, monkeypa
         await cluster.run_round(0, *"abcd")
         response = await cluster.request("a", "GET", "/v1/versions/latest/header")
     assert read_inactivity_timeout(response.headers) == 2 * INACTIVITY_TIMEOUT
+
+
+async def test_held_and_stale_updates_of_many_banks_share_their_records(tmp_path):
+    tail = [f"bank-{index}" for index in range(300)]
+    async with run_cluster(
+        tmp_path, dict.fromkeys([*tail, "x", "y"], 1), min_contributors=3
+    ) as cluster:
+        replica, update = (
+            cluster.replicas[0],
+            replace(create_update(0.0), has_no_training_data=True),
+        )
+        layout, enrollments = replica.chain.latest.layout, replica.state.enrollments
+
+        def validate_body(name):
+            body = encode_update(name, 0, update)
+            return validate_update(body, layout, name, enrollments[name].key_digest)
+
+        receipts = asyncio.gather(
+            *(replica.acceptor.accept_deferred_update(validate_body(name)) for name in tail)
+        )
+        await wait_until(lambda: len(replica.state.deferrals) == len(tail))
+        await asyncio.gather(*(replica.acceptor._reject_stale(UpdateKey(n, 0, "")) for n in tail))
+        await wait_until(lambda: replica.state.rejections)
+        assert replica.metadata.record_count <= 4
+        assert len((await cluster.run_round(0, "x", "y")).contributors) == len(tail) + 2
+        assert {each.round for each in await receipts} == {1}
