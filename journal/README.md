@@ -5,6 +5,7 @@ later one replaced. [Targets](targets.md) has each target beside its measurement
 
 ## Detection
 
+- [Backtest, the verdict of `inspect`, and refused files](backtest.md)
 - [The baseline](baseline.md)
 - [A generator of a whole clearing network, written without knowledge of the detector](clearing-network-generator.md)
 - [Fitting the detector's margins](detector-margins.md)
