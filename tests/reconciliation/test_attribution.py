@@ -81,7 +81,7 @@ def test_change_of_business_that_counterparties_confirm_is_no_incident(size, bat
     assert Rounds(network).run_steps().incidents == {}
 
 
-@pytest.mark.parametrize("change", [(-START, 36), (-START, -66), (10, 12), (10, -12)])
+@pytest.mark.parametrize("change", [(-START, 36), (-START, -66), (10, 12), (10, -12), (10, 36)])
 def test_time_zone_or_clock_change_is_no_incident_and_a_later_drop_is_found(change):
     network = Network(step_count=70)
     network.clock_changes = {1: change, 2: change}
@@ -151,11 +151,37 @@ def test_shared_defect_blames_no_healthy_bank_among_many_large_ones(factor):
     assert [*Rounds(network).run_steps().incidents] == network.ids[:12]
 
 
-@pytest.mark.parametrize(("factor", "expected"), [(0.88, []), (1.15, []), (0.6, ["b05"])])
-def test_lasting_difference_is_an_unexported_product_where_records_are_messy(factor, expected):
+@pytest.mark.parametrize(
+    ("factor", "expected"), [(0.88, []), (1.06, ["b05"]), (0.75, ["b05"]), (0.6, ["b05"])]
+)
+def test_lasting_deficit_is_an_unexported_product_where_records_are_messy(factor, expected):
     network = Network(batch_share=0.3, step_count=12)
     network.scale_rows(5, factor)
     assert [*Rounds(network).run_steps().incidents] == expected
+
+
+def test_excess_with_some_counterparties_is_their_unexported_product():
+    network = Network(batch_share=0.3, step_count=12)
+    network.counts[:, 6:, :, 5] = network.rng.binomial(network.counts[:, 6:, :, 5], 0.75)
+    assert Rounds(network).run_steps().incidents == {}
+
+
+def test_partition_that_the_whole_history_lacks_is_found():
+    network = Network((1,) * 3 + (8,) * 12, batch_share=0.3, step_count=6)
+    network.counts[:, 5, :, :3] = 0
+    rounds = Rounds(network).run_steps()
+    assert [*rounds.incidents] == ["b05"]
+    assert {each.counterparty for each in rounds.findings["b05"].disagreements} == {
+        "b00",
+        "b01",
+        "b02",
+    }
+
+
+def test_counterparties_whose_code_nobody_knows_are_no_evidence():
+    network = Network(batch_share=0.3, step_count=6)
+    network.counts[:, :, :, :3] = 0
+    assert Rounds(network).run_steps().incidents.keys() <= {"b00", "b01", "b02"}
 
 
 def test_lost_partition_is_blamed_on_the_side_that_has_no_rows():

@@ -104,6 +104,25 @@ def test_day_that_a_bank_completes_too_early_is_counted_again():
     assert Rounds(network).run_steps(range(0, network.step_count, 12)).incidents == {}
 
 
+def test_backlog_that_drains_after_midnight_opens_no_incident():
+    network = DailyNetwork(1, row_count=300)
+    true_counts, rounds = network.counts.copy(), Rounds(network)
+    network.scale_rows(1, 0, 100, 170)
+    rounds.run_steps(range(0, 171, 10))
+    for step in range(171, 220):
+        stop = START + 100 + 2 * (step - 170)
+        network.counts[:stop] = true_counts[:stop]
+        assert not rounds.run_steps([step]).incidents
+
+
+def test_rows_that_a_bank_books_days_before_its_counterparties_open_no_incident():
+    network = DailyNetwork(5, (1,) * 8, row_count=100)
+    early = network.rng.binomial(network.counts[START + MIDNIGHT + DAY :, 1][:DAY], 0.4)
+    network.counts[START + MIDNIGHT + DAY :, 1][:DAY] -= early
+    network.counts[START + MIDNIGHT - 2 * DAY :, 1][:DAY, DEBIT] += early[:, DEBIT]
+    assert Rounds(network).run_steps(range(0, network.step_count, 48)).incidents == {}
+
+
 def test_flagged_bank_keeps_its_baseline_through_a_new_bank_code():
     network = Network((1,) * 6, step_count=100)
     network.scale_rows(1, 0.75, 14, 72)

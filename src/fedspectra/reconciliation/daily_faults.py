@@ -23,6 +23,12 @@ MIN_CHANGE_DAYS = 7
 """Over a week, the transfers in flight at its two ends nearly cancel."""
 MIN_EARLIER_DAYS = 2
 MIN_ROW_COUNT = 50
+UNIFORM_LIMITS = (0.2, 0.018)
+"""The largest healthy deficit and excess that nearly all pairs share. No unexported product of
+the bank explains an excess, and its references' would differ from pair to pair."""
+UNIFORM_LIMIT_PER_PAIR = 0.25
+MIN_PAIR_COUNT, MIN_PAIR_SIZE = 5, 30
+SILENT_PAIR_COUNT = 2.5
 IN_FLIGHT_ERROR = 0.5
 MAX_FLIGHT_DAYS = 4
 LOST_DIRECTION_EFFECT = -1.7
@@ -49,6 +55,9 @@ class DailySums(NamedTuple):
     common_effects: FloatArray
     variances: FloatArray
     """Of a healthy bank's effect."""
+    pair_differences: FloatArray
+    pair_sizes: FloatArray
+    """Both are [day, reference, direction], for the references that agree with their own."""
 
     def compute_effects(self, day_count: int) -> FloatArray:
         """Return the effect of the latest `day_count` days, by direction."""
@@ -132,6 +141,12 @@ def find_fault(daily: DailySums, norm: DailyNorm) -> DailyFault:
         candidates.append((change / (MIN_LIMIT + limit / 10 + margins.min()), effects, day_count))
 
     if day_count > MIN_EARLIER_DAYS:
+        uniform, pair_count = _compute_uniform_effects(daily)
+        shared = get_shared_effect(remove_accepted(uniform))
+        uniform_limit = UNIFORM_LIMITS[int(shared > 0)] + UNIFORM_LIMIT_PER_PAIR / pair_count
+        candidates.append((abs(shared) / uniform_limit, effects, day_count))
+        if accepted.min() >= 0:
+            candidates.append((*_measure_silences(daily), day_count))
         # The first axis is the number of days since the onset.
         is_later = np.tri(day_count - MIN_EARLIER_DAYS, day_count, dtype=np.bool_)[..., None]
         weights = np.stack([is_later, ~is_later]) / variances
@@ -198,6 +213,27 @@ def _find_remaining_fault(daily: DailySums, norm: DailyNorm, fault: DailyFault) 
         return fault
     remaining = DailySums._make(each[effects < effects.max() / 2] for each in daily)
     return find_fault(remaining, norm) if remaining.sizes.sum() >= MIN_ROW_COUNT else fault
+
+
+def _compute_uniform_effects(daily: DailySums) -> tuple[FloatArray, int]:
+    """Return the effect of all days that nearly all large pairs reach, and their number.
+
+    That is the tercile nearer to 0, less its distance from the other.
+    """
+    differences, sizes = daily.pair_differences.sum(axis=0), daily.pair_sizes.sum(axis=0)
+    is_large = sizes.min(axis=1) >= MIN_PAIR_SIZE
+    if (count := int(is_large.sum())) < MIN_PAIR_COUNT:
+        return np.zeros(2), MIN_PAIR_COUNT
+    low, high = np.quantile(differences[is_large] / sizes[is_large], (1 / 3, 2 / 3), axis=0)
+    return (2 * low - high).clip(0) + (2 * high - low).clip(max=0), count
+
+
+def _measure_silences(daily: DailySums) -> tuple[float, FloatArray]:
+    """Return the level and the effects of the pairs of which the bank has no row on any day."""
+    differences, sizes = daily.pair_differences.sum(axis=0), daily.pair_sizes.sum(axis=0)
+    is_silent = ((differences == -2 * sizes) & (2 * sizes >= MIN_PAIR_SIZE)).all(axis=1)
+    effects = differences[is_silent].sum(axis=0) / (sizes.sum(axis=0) + 1)
+    return np.count_nonzero(is_silent) / SILENT_PAIR_COUNT, effects
 
 
 def _compute_net_effects(daily: DailySums, count: int) -> FloatArray:

@@ -35,6 +35,8 @@ MIN_COVERAGE = 0.5
 """A day is scored once this share of the references has compared it."""
 FLAGGED_WEIGHT = 1e-3
 """Banks whose incident changes their counts set the limits only if no other bank has days."""
+LATE_ROW_ERROR = 0.003
+"""Of the latest day."""
 SUSPECT_DEVIATION = 4.0
 MAX_SIZE_LEVEL = 10
 
@@ -105,7 +107,10 @@ def compare_days(
         is_covered = is_compared.sum(axis=0) >= MIN_COVERAGE * live_count
         order = np.flatnonzero(is_published & is_covered)[::-1]
         variances = limits.errors**2 + (limits.dispersion + 0.01) / (total_sizes + 1) + 0.002**2
-        fields = totals, total_sizes, limits.common_effects, variances
+        variances[order[:1]] += LATE_ROW_ERROR**2
+        is_agreeing = ~is_excluded & is_compared.any(axis=1) & (effects.min(axis=2) < 1).all(axis=1)
+        pairs = (each[is_agreeing].swapaxes(0, 1) for each in (differences, sizes))
+        fields = totals, total_sizes, limits.common_effects, variances, *pairs
         if total_sizes[order].sum() >= MIN_ROW_COUNT:
             sums = DailySums(start + order, *(each[order] for each in fields))
     return DailyComparison(
