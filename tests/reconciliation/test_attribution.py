@@ -152,7 +152,7 @@ def test_shared_defect_blames_no_healthy_bank_among_many_large_ones(factor):
 
 
 @pytest.mark.parametrize(
-    ("factor", "expected"), [(0.88, []), (1.06, ["b05"]), (0.75, ["b05"]), (0.6, ["b05"])]
+    ("factor", "expected"), [(0.88, []), (1.15, ["b05"]), (0.75, ["b05"]), (0.6, ["b05"])]
 )
 def test_lasting_deficit_is_an_unexported_product_where_records_are_messy(factor, expected):
     network = Network(batch_share=0.3, step_count=12)

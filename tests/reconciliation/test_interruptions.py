@@ -1,11 +1,13 @@
 """Other incidents, operator changes and unusual counts neither open nor hide an incident."""
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from fedspectra.detection.state import BankState
 from fedspectra.protocol.evidence import Evidence, Interval, Score
 from fedspectra.protocol.incident import Incident
+from fedspectra.reconciliation.daily_faults import DailyNorm, DailySums, Limits, find_fault
 from fedspectra.reconciliation.series import CREDIT, DEBIT
 from tests.support import reconciliation as network_module
 from tests.support.reconciliation import (
@@ -115,12 +117,31 @@ def test_backlog_that_drains_after_midnight_opens_no_incident():
         assert not rounds.run_steps([step]).incidents
 
 
-def test_rows_that_a_bank_books_days_before_its_counterparties_open_no_incident():
-    network = DailyNetwork(5, (1,) * 8, row_count=100)
-    early = network.rng.binomial(network.counts[START + MIDNIGHT + DAY :, 1][:DAY], 0.4)
-    network.counts[START + MIDNIGHT + DAY :, 1][:DAY] -= early
-    network.counts[START + MIDNIGHT - 2 * DAY :, 1][:DAY, DEBIT] += early[:, DEBIT]
-    assert Rounds(network).run_steps(range(0, network.step_count, 48)).incidents == {}
+@pytest.mark.parametrize(
+    ("effects", "sizes", "common_effects"),
+    [
+        # It books its debits at once, and its references only after the weekend.
+        (
+            [[-0.8, -0.62], *[[1.2, -0.1]] * 3, *[[0, 0]] * 3],
+            [90, 30, 30, 30, 80, 80, 80],
+            [0, 0.2, 0.2, 0.2],
+        ),
+        # Unlike most banks, it has no debits in flight over the weekend.
+        ([*[[0, -0.24]] * 3, *[[0, 0]] * 3], [1000] * 3 + [5000] * 3, [0.3] * 3),
+    ],
+)
+def test_rows_in_flight_over_a_weekend_are_no_daily_fault(effects, sizes, common_effects):
+    sizes, common = np.outer(sizes, [1.0, 1.0]), np.zeros((len(sizes), 2))
+    common[: len(common_effects)] = np.outer(common_effects, [1, -0.5])
+    no_pairs, variances = np.zeros((len(sizes), 0, 2)), 0.02**2 + 0.3 / sizes
+    days = np.arange(len(sizes))[::-1]
+    daily = DailySums(days, effects * sizes, sizes, common, variances, no_pairs, no_pairs)
+    norm = DailyNorm(Limits(common, variances**0.5, 0.3, 0.3), 0.0, np.zeros(2), None)
+    assert find_fault(daily, norm).level < 0.8
+    lost = daily._replace(
+        differences=-0.4 * sizes * (days >= len(days) - 3)[:, None], common_effects=0 * common
+    )
+    assert find_fault(lost, norm).level > 1
 
 
 def test_flagged_bank_keeps_its_baseline_through_a_new_bank_code():

@@ -23,8 +23,16 @@ def iter_daily_disagreements(
 ) -> Iterator[Disagreement]:
     """Yield the pairs that differ like `fault`, in the days of `comparison` before `end_day`."""
     assert comparison.differences is not None and comparison.sizes is not None
-    differences, sizes = comparison.differences.mT, comparison.sizes.mT
+    assert comparison.limits is not None
+    sizes = comparison.sizes.mT
+    differences = comparison.differences.mT - comparison.limits.common_effects.T * sizes
     signs = _find_signs(differences, sizes, DAILY_DISPERSION * sizes)
+    # Rows in flight make single days differ, so the pair's total since the onset must differ too.
+    onset = max(fault.first_day - end_day + DAY_COUNT, 0)
+    totals, total_sizes = (each[..., onset:].sum(axis=2) for each in (differences, sizes))
+    total_signs = _find_signs(totals, total_sizes, DAILY_DISPERSION * total_sizes)
+    signs *= signs == total_signs[..., None]
+    signs[..., :onset] = 0
     signs *= signs * fault.effects[:, None] > 0
     start_times = np.arange(end_day - DAY_COUNT, end_day + 1) * DAY_SECONDS
     return _iter_periods(comparison.names, signs, start_times.tolist())

@@ -159,6 +159,7 @@ class Reconciler:
         found = [*self._slot_scorer.iter_disagreements(publication, incidents.open_slot)]
         if fault:
             found += iter_daily_disagreements(days, fault, counts.days.end)
+        found = [each for each in found if incidents.open_signs[each.kind == "extra"]]
         names = {each.counterparty for each in found}
         reference_count = len(
             names | {name for name, each in mirrors.items() if each.state < FLAGGED}
@@ -241,8 +242,8 @@ class Reconciler:
 
 
 def _has_backlog(previous: Counts | None, counts: Counts) -> bool:
-    """Return whether the rows of the last complete day were still arriving in `counts`."""
+    """Return whether the rows of the last complete day may still be arriving in `counts`."""
     if previous is None or previous.days.end != counts.days.end:
-        return False
+        return counts.slots is not None and previous is not None
     earlier, later = (int(each.days.values[..., -1].sum()) for each in (previous, counts))
     return later > (1 + MIN_BACKLOG_SHARE) * earlier

@@ -134,12 +134,16 @@ class SlotScorer:
         self, publication: Publication, first_slot: int | None
     ) -> Iterator[Disagreement]:
         """Yield the pairs that differ in the hours since `first_slot`, or in the last one."""
-        if (fit := self._fit) and (slots := publication.counts.slots):
+        slots, fit = publication.counts.slots, self._fit
+        if slots and fit and not fit.corrections.any():
             start = max(
                 min(first_slot or slots.end, slots.end - HOUR_SLOTS), slots.end - 3 * SLOTS_PER_DAY
             )
             start -= start % HOUR_SLOTS
             pairs = collect_pairs(publication, fit.mirrors, fit.is_instant, start, slots.end)
+            pairs.is_regular[:] &= (
+                publication.slot_marks[:, start - slots.end :] & IRREGULAR[:, None]
+            ) == 0
             scaled = scale_pairs(pairs, fit.baseline.model)
             yield from iter_hourly_disagreements([*fit.mirrors], pairs, scaled, start)
 
@@ -207,6 +211,10 @@ class SlotScorer:
             last_day = int(days.sums.days[0])
             is_healthy = is_usable & (numbers // SLOTS_PER_DAY == last_day)
             corrections = compute_latest_effects(days.sums).clip(-1.6, 1.6)
+            if fault and not fault.effects.all():
+                corrections = corrections * (fault.effects != 0)
+            else:  # What one direction has alone is in flight.
+                corrections = np.full(2, get_shared_effect(corrections))
         indices = np.flatnonzero(is_healthy)[-BASELINE_SLOT_COUNT:]
         if len(indices) < MIN_BASELINE_SLOT_COUNT:
             return None

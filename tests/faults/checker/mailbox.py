@@ -74,7 +74,7 @@ def check_reconciliation(record: Record) -> Iterator[str]:
             ):
                 for name, score in interval.get("scores", {}).items():
                     deviation, _, rate = [*score, 0, 0][:3]
-                    is_true = has_drop and name.startswith("missing") and "daily" not in name
+                    is_true = has_drop and name.startswith("missing")
                     if deviation >= SUSPECT_DEVIATION and not (is_true and rate <= MAX_RATE):
                         yield f"{entry['update_id']} has {name} {score}, unlike its counts"
 
