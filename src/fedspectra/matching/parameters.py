@@ -53,7 +53,7 @@ class Parameters(NamedTuple):
     """The most evidence of a slot whose rows a posting outage could explain."""
     own_row_weight: float = 1.2
     """Multiplies the evidence of the bank's own rows, which its own lateness cannot cause."""
-    alarm_level: float = 10.0
+    alarm_level: float = 11.0
     single_peer_factor: float = 1.5
     """The evidence without the most discordant peer must reach `alarm_level` over this."""
     open_level_factor: float = 0.6
