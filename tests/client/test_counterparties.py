@@ -43,6 +43,7 @@ async def test_update_is_returned_although_the_mailbox_fails(
     session = SimpleNamespace(
         exchange_items=lambda *_: ([Item("b", b"rows")], Findings(EVIDENCE)),
         reconciler=SimpleNamespace(memory=DailyMemory()),
+        matching=None,
     )
     key = create_bank_key(Authority.create(), "a")
     monkeypatch.setattr(counterparties, "BankKey", lambda *directories: key)
