@@ -63,6 +63,7 @@ class Consortium:
     async def stop_clients(self, *names):
         for name in names:
             (task := self._tasks.pop(name)).cancel()
+            await wait_until(task.done)
             with contextlib.suppress(asyncio.CancelledError):
                 await task
 

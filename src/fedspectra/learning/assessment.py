@@ -2,7 +2,7 @@
 
 from collections.abc import Sequence
 from itertools import groupby
-from operator import attrgetter
+from operator import attrgetter, ge
 from typing import NamedTuple
 
 import numpy as np
@@ -104,15 +104,16 @@ def judge_candidate(
     """Compare `candidate` with the accepted versions that had the lowest loss and the most alerts.
 
     A comparison with only the previous version would pass a slow decline. A candidate whose loss is
-    clearly lower than that of `most_alerts` may have any volume, and takes its place. A few
-    alerts also halve by chance, which counts only against a candidate that `is_suspect`.
+    clearly lower than that of `most_alerts` may have any volume, and takes its place, unless
+    it `is_suspect`. Only then does the halving of a few alerts count, which also happens by chance.
     """
     if _is_loss_higher(candidate, lowest_loss):
         ratio = candidate.losses.sum() / lowest_loss.losses.sum()
         return Verdict(f"its held-out loss is {ratio:.2f} times that of the best version")
-    is_better = _is_loss_higher(most_alerts, candidate)
-    for min_alert_count in (_MIN_ALERT_COUNT, 1)[: 1 + is_suspect]:
-        threshold, expected = _measure_volume(most_alerts, min_alert_count)
+    is_better = not is_suspect and _is_loss_higher(most_alerts, candidate)
+    min_counts = (_MIN_ALERT_COUNT, 1) if is_suspect else (_MIN_ALERT_COUNT,)
+    volumes = [_measure_volume(most_alerts, each) for each in min_counts]
+    for threshold, expected in volumes:
         count, min_count = int((candidate.scores > threshold).sum()), _MIN_VOLUME_FACTOR * expected
         max_count = _MAX_VOLUME_FACTOR * expected + _MAX_NEW_ALERT_SHARE * len(candidate.scores)
         if expected and not (is_better or min_count <= count <= max_count):
@@ -120,17 +121,14 @@ def judge_candidate(
                 f"it scores {count:,} of {len(candidate.scores):,} tested accounts above "
                 f"{threshold}, against {expected:,} under an earlier version"
             )
-    if is_suspect:  # It must not lower the standard for the next one.
-        return Verdict(None, _is_loss_higher(lowest_loss, candidate), is_better)
-    has_lowest_loss = bool(candidate.losses.sum() <= lowest_loss.losses.sum())
-    return Verdict(
-        None,
-        has_lowest_loss,
-        is_better or _measure_volume(candidate) >= _measure_volume(most_alerts),
+    has_most_alerts = all(
+        map(ge, (_measure_volume(candidate, each) for each in min_counts), volumes)
     )
+    has_lowest_loss = bool(candidate.losses.sum() <= lowest_loss.losses.sum())
+    return Verdict(None, has_lowest_loss and not is_suspect, is_better or has_most_alerts)
 
 
-def _measure_volume(assessment: Assessment, min_count: int = _MIN_ALERT_COUNT) -> tuple[float, int]:
+def _measure_volume(assessment: Assessment, min_count: int) -> tuple[float, int]:
     """Return the highest threshold above which `assessment` has enough alerts, and their number."""
     for threshold in _ALERT_THRESHOLDS:
         count = int((assessment.scores > threshold).sum())

@@ -143,6 +143,16 @@ def test_loss_and_volume_are_each_a_reason_unless_the_loss_is_much_lower(
     assert expected in objection if expected else objection is None
 
 
+def test_suspect_version_raises_the_reference_and_has_no_excuse():
+    def create_assessment(alert_count, loss):
+        return Assessment(np.float32(np.arange(5000) < alert_count), np.full(500, loss))
+
+    reference = create_assessment(18, 1)
+
+    assert judge_candidate(create_assessment(22, 1), reference, reference, True).has_most_alerts
+    assert judge_candidate(create_assessment(5, 0.5), reference, reference, True).objection
+
+
 async def test_running_client_reports_a_hold_and_follows_a_pin(
     files, create_client, run_rounds, monkeypatch, tmp_path
 ):
