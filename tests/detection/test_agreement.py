@@ -23,9 +23,10 @@ def add_slots(bank, slots, reconciliation_scores, stream_scores):
             add_interval(bank, source, interval, RoundContext(slot))
 
 
+@pytest.mark.parametrize("name", ["volume", "thinning"])
 @pytest.mark.parametrize("scores", [{}, {"missing_rows": Score(0.0, 0.0625)}])
-def test_fall_in_volume_lowers_trust_unless_counterparties_confirm_it(scores):
-    add_slots(bank := BankState(), range(30), scores, {"volume": Score(6.0, 0.0625)})
+def test_fall_in_volume_lowers_trust_unless_counterparties_confirm_it(scores, name):
+    add_slots(bank := BankState(), range(30), scores, {name: Score(6.0, 0.0625)})
     is_distrusted = any(finding.trust < 1 for finding in list_findings(bank, RoundContext(30)))
     assert is_distrusted == (not scores)
 

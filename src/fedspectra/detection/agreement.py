@@ -9,6 +9,7 @@ from fedspectra.detection.reconciliation.statistics import (
 from fedspectra.detection.state import BankState
 from fedspectra.detection.statistic import Statistic
 from fedspectra.detection.statistics import STATISTICS
+from fedspectra.detection.stream_statistics import THINNING, VOLUME
 from fedspectra.protocol.evidence import STREAM_SOURCE, Interval
 
 _DROP_NAMES = ("missing_rows", "missing_debits", "missing_credits", "missing_counterparties")
@@ -30,8 +31,7 @@ def record_agreement(bank: BankState, interval: Interval) -> None:
 def is_explained(bank: BankState, statistic: Statistic, interval: Interval) -> bool:
     """Return whether `statistic` shows a fall in business that the counterparties confirm."""
     return (
-        statistic.is_supporting
-        and statistic.kind == "drop"
+        statistic.name in (VOLUME.name, THINNING.name)
         and bank.agrees_until is not None
         and (interval.end_time or 0) <= bank.agrees_until
     )

@@ -96,7 +96,7 @@ class EvidenceRecord:
             if statistic.source != source or (name not in scores and is_alarmed is not False):
                 continue
             z, error, rate, age = [*scores.get(name, ()), 0, 0, 0, 0][:4]
-            is_explainable = "supporting" in statistic.marks and statistic.kind == "drop"
+            is_explainable = name in ("volume", "thinning")
             if name in scores and is_explainable and end_time <= self.agrees_until:
                 z, error, rate, age = -statistic.max_deviation, 0, 0, 0
             elif name in scores and "common" in statistic.marks:
