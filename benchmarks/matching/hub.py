@@ -1,4 +1,4 @@
-"""The traffic and time of matching at one bank that has rows with every other in every round.
+"""The traffic and time of hashes and counts at a bank with rows for every other in each round.
 
 python -m benchmarks.matching.hub [--quick] [--banks N] [--rows N]
 """
@@ -11,6 +11,7 @@ import polars as pl
 
 from benchmarks.matching.network import START_TIME, MatchingNetwork
 from benchmarks.matching.replay import START_ROUND_COUNT, SnapshotSeries
+from fedspectra.reconciliation.timeline import build_timeline
 
 HISTORY_STEP_COUNT, STEP_COUNT = 576, 20
 ACCOUNT_COUNT = 10_000
@@ -49,7 +50,8 @@ def main() -> None:
     network = MatchingNetwork(series)
     for step in range(STEP_COUNT + 1):
         graphs = {name: each.get_snapshot(step) for name, each in series.items()}
-        evidence = network.run_round(step, graphs, {})["hub"]
+        timelines = {name: build_timeline(each) for name, each in graphs.items()}
+        evidence = network.run_round(step, graphs, {}, timelines=timelines)["hub"]
     scores = evidence["matching"].intervals[0].scores.values()
     assert not any(score.deviation for score in scores), f"the healthy hub has the scores {scores}"
     sizes, seconds = network.request_bytes["hub"], network.cpu_seconds["hub"]

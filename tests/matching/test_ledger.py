@@ -55,3 +55,14 @@ def test_states_of_rows_with_one_hash(arrivals, expected):
     for index, slot in enumerate(rows["slot"].tolist()):
         ledger.add_rows(rows[index : index + 1], slot)
     assert ledger.rows["state"].tolist() == match_history(rows)["state"].tolist() == expected
+
+
+def test_history_of_another_peer_changes_no_memory_beyond_its_rows():
+    rows, ledger = np.zeros(2, ROW), Ledger()
+    rows["slot"], rows["direction"] = 10, (DEBIT, CREDIT)
+    ledger.add_rows(rows, 10)
+    buffer = np.zeros(4, ROW)
+    buffer["peer"] = 1
+    ledger.replace_peers([1], buffer[:1], 11)
+    assert buffer["state"].tolist() == [UNMATCHED] * 4
+    assert ledger.rows["state"].tolist() == [DISCARDED] * 2

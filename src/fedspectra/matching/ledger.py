@@ -215,6 +215,6 @@ def _set_fields(entry: np.void, cell: int, serial: int, slot: int, holder: int) 
 
 @compile_inline_kernel
 def _set_state(rows: Records, index: int, state: int) -> None:
-    """Set the state of `rows[index]`. A negative `index` is of a row before the window."""
-    if index >= 0:
+    """Set the state of `rows[index]`, if `index` is in range. A pending row may be elsewhere."""
+    if 0 <= index < len(rows):
         rows[index]["state"] = state
