@@ -10,12 +10,18 @@ from fedspectra.protocol.errors import VerificationError
 from fedspectra.protocol.pack_format import is_intact_pack
 from fedspectra.weighting import verification as weight_verification
 from tests.support.coordinator.cluster import run_cluster
-from tests.support.coordinator.restore.steps import back_up, restore_cluster, stop_cluster
+from tests.support.coordinator.restore.steps import (
+    back_up,
+    launch_replicas,
+    restore_cluster,
+    stop_cluster,
+)
 from tests.support.coordinator.storage.packs import (
     LAST_VERSION,
     assert_serves_every_blob,
     cluster,  # noqa: F401
     commit_versions,
+    get_first_pack,
     is_packed,
     merge_blobs,
     use_small_packs,  # noqa: F401
@@ -43,6 +49,29 @@ async def test_backup_replaces_single_files_with_packs_and_restores_them(tmp_pat
         shutil.rmtree(single.get_data_directory(0), ignore_errors=True)
         await restore_cluster(single, 100, "backup")
         await assert_serves_every_blob(single, 0)
+
+
+@pytest.mark.parametrize("replica_count", [3, 5])
+async def test_copy_of_a_backup_replaces_a_pack_that_every_replica_lost(tmp_path, replica_count):
+    indices = range(replica_count)
+    async with run_cluster(tmp_path, {"a": 1}, replica_count) as running:
+        await commit_versions(running)
+        await wait_until(lambda: all(is_packed(running, index) for index in indices))
+        await back_up(running)
+        await stop_cluster(running)
+        for index in indices:
+            get_first_pack(running, index).unlink()
+        await launch_replicas(running, *indices)
+        await wait_until(lambda: "blobs/ and packs/" in running.replicas[0].describe_unreadiness())
+
+        await running.stop_replicas(0)
+        for name in ("blobs", "packs"):
+            target = running.get_data_directory(0) / name
+            shutil.copytree(tmp_path / "backup" / name, target, dirs_exist_ok=True)
+        await running.start_replicas(0)
+
+        await wait_until(lambda: all(each.is_ready for each in running.replicas.values()))
+        await assert_serves_every_blob(running, 1)
 
 
 async def verify_cluster(running):

@@ -477,10 +477,11 @@ class VersionChain:
 def _describe_lost_header(digest: Digest, child_version: int) -> str:
     return (
         f"no replica has the header {digest} of the version before {child_version}, and the "
-        "manifests do not suffice to rebuild it. Copy the files in a backup's blobs directory into "
-        "that of a replica, which loses no version. If no backup has them and every replica "
-        "reports this, stop the replicas and run `fedspectra restore --discard-later-data`, which "
-        "drops only the versions whose headers are lost"
+        "manifests do not suffice to rebuild it. Stop a replica, copy a backup's blobs/ and packs/ "
+        "into its data directory, and start it, which loses no version. If no backup has the "
+        "header and every replica reports this, stop the replicas and run "
+        "`fedspectra restore --discard-later-data`, which drops only the versions whose headers "
+        "are lost"
     )
 
 
