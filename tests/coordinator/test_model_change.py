@@ -4,6 +4,7 @@ import dataclasses
 
 import numpy as np
 import pytest
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from fedspectra.coordinator.pipeline.amender import Amender
@@ -15,6 +16,7 @@ from fedspectra.protocol.model import ModelSpec
 from fedspectra.protocol.tensors import decode_tensors
 from fedspectra.protocol.wire import RejectedError
 from tests.support.coordinator.cluster import Cluster, create_update
+from tests.support.coordinator.restore.steps import back_up, restore_cluster, stop_cluster
 from tests.support.polling import wait_until
 
 BANKS = {"a": 40, "b": 30, "c": 30}
@@ -191,3 +193,38 @@ async def test_bank_of_release_0_3_blocks_the_change_and_never_gets_the_new_mode
 
         with pytest.raises(UnavailableError, match="model has changed"):
             await download_version()
+
+
+async def test_restore_drops_a_later_proposal_and_keeps_an_earlier_one(tmp_path):
+    async with run_consortium(tmp_path) as consortium:
+        cluster = consortium.cluster
+        await back_up(cluster, "before")
+        await consortium.switch_model(SMALLER)
+        await stop_cluster(cluster)
+
+        result = await restore_cluster(cluster, 100, "before", discard_later_data=True)
+
+        assert "the change of [model] is lost" in result.detail
+        policy = await consortium.operator.get_policy()
+        assert (policy.model, policy.proposal) == (MODEL, UNSET)
+        version = await consortium.propose_model(WIDER)
+        await back_up(cluster, "pending")
+        await stop_cluster(cluster, 0)
+        await restore_cluster(cluster, 200, "pending")
+        await consortium.run_round(201, a=version, b=version)
+        assert (await cluster.wait_for_manifest(203)).policy.model == WIDER
+
+
+async def test_restore_keeps_a_later_rollback_to_another_model(tmp_path):
+    async with run_consortium(tmp_path) as consortium:
+        cluster, operator = consortium.cluster, consortium.operator
+        await consortium.switch_model(SMALLER)
+        await back_up(cluster)
+        await operator.roll_back(2)
+        await cluster.wait_for_manifest(5)
+        await stop_cluster(cluster)
+
+        await restore_cluster(cluster, 100, "backup", discard_later_data=True)
+
+        assert await operator.get_model(102) == await operator.get_model(2)
+        assert (await consortium.run_round(102)).policy.model == MODEL
