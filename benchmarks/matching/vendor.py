@@ -39,9 +39,8 @@ def add_defect(
         rows = feed.transfers
         incidents = tuple(replace(each, changed_row_count=0) for each in feed.incidents)
         if feed.bank_id in selected:
-            is_faulty = rows["step"].is_between(*defect[2:]) & (
-                random.random(len(rows)) < defect.rate
-            )
+            is_drawn = pl.Series(random.random(len(rows)) < defect.rate)
+            is_faulty = rows["step"].is_between(*defect[2:]) & is_drawn
             if defect.kind == "drop":
                 rows = rows.filter(~is_faulty)
             else:

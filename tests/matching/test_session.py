@@ -218,3 +218,9 @@ def test_extra_rows_are_the_phantoms_and_neither_of_two_copies(has_expiries):
     found = consortium.run_steps(45).network.sessions["banka"].matching.extra_rows
     assert is_phantom[found.rows].all()
     assert len(found.rows) > 0.9 * is_phantom[: found.parts[-1].stop].sum()
+
+
+def test_further_round_in_one_slot_counts_no_verdict_again():
+    consortium = Consortium({"banka": drop_rows(0.3, 10, 20)}).run_steps(15)
+    consortium.step = 15
+    assert consortium.run_steps(16).scored_steps["banka"][-3:] == [14, 15, 16]

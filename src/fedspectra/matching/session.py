@@ -106,7 +106,9 @@ class MatchingSession:
             rows = np.sort(positions - np.uint32(self._exchange.expired_row_count % (1 << 32)))
             self.extra_rows = RowsInParts(self._parts, rows[rows < graph.snapshot_row_count])
         cursor = entry.cursors.get(MATCHING_SOURCE) if entry else None
-        return {MATCHING_SOURCE: self._create_evidence(graph, faults, cursor)}
+        if (token := _create_token(self._slot, faults, cursor)) is None:
+            return {}
+        return {MATCHING_SOURCE: self._create_evidence(graph, faults, token, cursor)}
 
     def _describe_incidents(self, incidents: Sequence[Incident]) -> KnownFaults:
         periods, rates = [], {}
@@ -129,7 +131,7 @@ class MatchingSession:
         return range(first) if incident.is_accepted else range(first, last + 1)
 
     def _create_evidence(
-        self, graph: Graph, faults: dict[int, Fault | None], cursor: Cursor | None
+        self, graph: Graph, faults: dict[int, Fault | None], token: str, cursor: Cursor | None
     ) -> Evidence:
         """Return the present slot's `faults` as the interval that follows `cursor`."""
         scores = {
@@ -139,13 +141,25 @@ class MatchingSession:
             for holder, fault in faults.items()
         }
         interval = Interval(
-            token=str(self._slot),
+            token=token,
             snapshot=graph.snapshot,
             start_time=self._data_time - SLOT_SECONDS,
             end_time=self._data_time,
             scores=scores,
         )
         return Evidence(previous_token=cursor.token if cursor else None, intervals=(interval,))
+
+
+def _create_token(slot: int, faults: dict[int, Fault | None], cursor: Cursor | None) -> str | None:
+    """Return the token of `faults`, or None if `cursor` has counted the same verdict in `slot`.
+
+    A token is the slot, the number of its earlier verdicts, and the holders with a fault.
+    """
+    verdict = str(sum(1 << holder for holder, fault in faults.items() if fault))
+    if cursor is None or not cursor.token.startswith(f"{slot}-"):
+        return f"{slot}-0-{verdict}"
+    _, count, earlier_verdict = cursor.token.split("-")
+    return None if verdict == earlier_verdict else f"{slot}-{int(count) + 1}-{verdict}"
 
 
 def _get_open_rates(incidents: Sequence[Incident]) -> dict[int, float]:
