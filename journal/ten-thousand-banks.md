@@ -88,17 +88,8 @@ on 12 cores that the test suite also used (a load of up to 100):
 They were not measured separately, with faults, at 50 Mbit/s, or at the 10,000 banks that they are meant for,
 and have no tests of their own. Revert the last three unless an idle machine shows a gain at that size.
 
-## Left
+The redesign below removed the second and replaced the third. The other two stay, without a measured gain.
 
-- At 10,000 banks a replica peaked at 6.2 GiB, with the pair state of 1,000 members.
-- A profile of the first rounds at 10,000 has 28% of the loop in handshakes and 13% in interim replies.
-  Worker processes are the next step for both.
-- A 503 moves a bank to another replica, which costs a handshake there. Not tried: waiting at the same one.
-- By reading: each deferred update of an unlabelled bank is its own etcd transaction, and rechecks sets of
-  all banks at every change. The benchmark has no unlabelled banks yet.
-- By reading: a straggler with a staleness of 1 counts as punctual, so a paced round waits for it for up to
-  a quarter of the interval.
-- By reading: the chain and the incident log each read and hash the new manifest, and the banks' downloads wait
-  for the chain. Not tried: keeping the verified bytes in memory, and a compiled float16 sum.
-- Untested: that a 503 keeps the advised timeout, and a bank that leaves the 1,000 members during a
-  reconciliation incident.
+## What followed
+
+[Rounds of 10,000 banks](worker-processes.md) has the redesign, and what is left.

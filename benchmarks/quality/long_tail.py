@@ -55,8 +55,11 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--quick", action="store_true")
     parser.add_argument("--seeds", type=int, nargs="+", default=[100, 101, 102])
+    parser.add_argument("--rounds", type=int, default=100)
     options = parser.parse_args()
-    seeds, round_count = (options.seeds[:1], 2) if options.quick else (options.seeds, 30)
+    seeds, round_count = (
+        (options.seeds[:1], 2) if options.quick else (options.seeds, options.rounds)
+    )
     results = {
         name: [measure_quality(seed, name == "with_tail", round_count) for seed in seeds]
         for name in ("without_tail", "with_tail")
