@@ -12,12 +12,6 @@ from fedspectra.protocol.errors import StorageError
 
 _RELEASED_FORMAT_VERSION = 2
 _EARLIER_JSON_FORMAT_VERSIONS = (3, 4)
-_SUCCESSORS = {
-    "silent_shards": "silent_accounts",
-    "silent_banks": "silent_accounts",
-    "reversed_pairs": "reversed_roles",
-}
-"""By retired statistic: the one whose scores decide when its alarm ends."""
 _JSON_PREFIX = b'{"format_version":'
 
 
@@ -65,9 +59,8 @@ def _migrate_json_state(content: bytes) -> bytes:
         bank.pop("onset_slot", None)
         bank.get("window", {}).pop("released_volume", None)
         accumulators = bank.get("accumulators", {})
-        for retired_name, name in _SUCCESSORS.items():
-            if (retired := accumulators.pop(retired_name, {})).get("is_alarmed"):
-                accumulators[name] = retired
+        if (shards := accumulators.pop("silent_shards", {})).get("is_alarmed"):
+            accumulators["silent_accounts"] = shards  # Its scores decide when the alarm ends.
         for name in accumulators.keys() & {"feed_age", "clock_offset"}:
             if not accumulators[name].get("is_alarmed"):
                 del accumulators[name]

@@ -101,7 +101,8 @@ class StreamParameters(NamedTuple):
     max_account_growth: float = 1.03
     """A larger growth of the accounts table, as by a merger, suspends the tests of new accounts."""
     max_faulty_lookback_share: float = 0.03
-    """From this share of faulty rows in the lookback, unknown pairs are discounted."""
+    max_swapped_lookback_share: float = 0.3
+    """From these shares of faulty rows in the lookback, new and reversed pairs are discounted."""
     min_dense_partner_count: float = 1.5
     dense_partner_multiple: float = 3.0
     """An account of a dense block has that many partners, plus this multiple of its usual rows."""

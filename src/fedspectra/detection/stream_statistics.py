@@ -151,6 +151,17 @@ SILENT_ACCOUNTS = Statistic(
     backtest_margin=1.4,
     has_common_mode=True,
 )
+SILENT_BANKS = Statistic(
+    name="silent_banks",
+    meaning="Several counterparty banks have no rows any more.",
+    kind="drop",
+    advice=_FILTER_ADVICE,
+    threshold=1.5,
+    drift=3.75,
+    has_baseline=False,
+    backtest_margin=1.6,
+    has_common_mode=True,
+)
 SILENT_CHANNELS = Statistic(
     name="silent_channels",
     meaning="A direction or a payment channel has no rows any more.",
@@ -176,6 +187,16 @@ REVERSED_ROLES = Statistic(
     advice=_SWAP_ADVICE,
     drift=1.5,
     min_error=0.1,
+    has_common_mode=True,
+)
+REVERSED_PAIRS = Statistic(
+    name="reversed_pairs",
+    meaning="Money flows the other way between accounts that have paid each other before.",
+    kind="swapped",
+    advice=_SWAP_ADVICE,
+    threshold=6.0,
+    drift=1.5,
+    min_error=0.2,
     has_common_mode=True,
 )
 SCALED_AMOUNTS = Statistic(

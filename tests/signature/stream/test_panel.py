@@ -4,7 +4,8 @@ import pytest
 
 from fedspectra.graph.build import build_graph
 from fedspectra.signature.stream.monitor import StreamMonitor
-from tests.support.signature.stream.feeds import HISTORY_END
+from tests.support.detection.streams import STEP, replay_rows
+from tests.support.signature.stream.feeds import ACCOUNT_COUNT, HISTORY_END, create_feed
 
 
 def measure_silence(seed, is_kept):
@@ -28,3 +29,23 @@ def test_accounts_that_were_busiest_by_chance_do_not_seem_to_fall_silent(seed):
 
 def test_lost_accounts_still_fall_silent_where_all_are_alike():
     assert max(measure_silence(0, pl.col("src").hash() % 4 > 0)) >= 5
+
+
+def list_evidence_with_one_off_payees(change_rows):
+    """Return the alarms after `change_rows` at a bank whose 40 counterparties do not reconcile."""
+    rows, row_number = create_feed().transfers, pl.int_range(pl.len())
+    code = (row_number.hash(1) % 40).cast(pl.String)
+    for column in ("src", "dst"):
+        is_own = pl.col(column) < ACCOUNT_COUNT
+        rows = rows.with_columns(
+            pl.when(is_own).then(column).otherwise(10_000 + row_number).alias(column),
+            pl.when(is_own).then(pl.lit("own")).otherwise(code).alias(f"{column}_bank"),
+        )
+    rows = pl.concat([rows.filter(STEP < 10), change_rows(rows.filter(STEP >= 10))])
+    return [name for each in replay_rows(rows).incidents.values() for name in each.evidence]
+
+
+def test_lost_counterparty_banks_are_flagged_where_no_external_account_recurs():
+    is_lost = pl.any_horizontal(pl.col("src_bank", "dst_bank").is_in([*map(str, range(10))]))
+    assert list_evidence_with_one_off_payees(lambda rows: rows) == []
+    assert "silent_banks" in list_evidence_with_one_off_payees(lambda rows: rows.filter(~is_lost))

@@ -94,7 +94,12 @@ class Baseline(msgspec.Struct, frozen=True):
                 baseline.rates[index, 0] = ceiling
                 baseline.tolerances[index] = math.hypot(ceiling / 3, statistic.min_error)
             else:
-                baseline.scales[index] = _fit_scale(deviations[:, index], statistic)
+                values, proxy = deviations[:, index], MEASURE_TYPES[index].backtest_proxy
+                if proxy:
+                    values = np.where(
+                        np.isnan(values), deviations[:, STATISTICS.index(proxy)], values
+                    )
+                baseline.scales[index] = _fit_scale(values, statistic)
         return baseline
 
     def standardize(self, summaries: Summaries, stratum_means: Float64Array) -> Deviations:

@@ -20,8 +20,8 @@ _STATISTIC_NAMES = (
     *("silent_shards", "silent_banks", "silent_channels", "volume", "reversed_roles"),
     *("reversed_pairs", "scaled_amounts"),
 )
-_PANEL_GROUPS = np.array([0, 1, 2, 3, 2, 3, 4, 5, 2, 3], np.uint8)
-"""By former group. 4 and 5 had shards and 8 and 9 banks, whose rates are set to 0."""
+_PANEL_GROUPS = np.array([0, 1, 2, 3, 6, 7, 4, 5, 6, 7], np.uint8)
+"""By former group. The groups 4 and 5 had shards of account ids, whose rates are set to 0."""
 _PAUSE_FIELD_COUNT = 6
 
 
@@ -71,9 +71,10 @@ def _migrate_profile(profile: Record) -> Record:
         "TimeGaps": profile["time_gaps"],
         "OneWayFlow": {} if profile["lacks_direction"] else None,
         "SilentAccounts": {"benign_share": benign_shares[0]},
+        "SilentBanks": {"benign_share": benign_shares[2]},
         "ScaledAmounts": profile["amount_quantiles"] and {"quantiles": profile["amount_quantiles"]},
     }
-    for name in ("DenseBlock", "SilentChannels", "Volume", "ReversedRoles"):
+    for name in ("DenseBlock", "SilentChannels", "Volume", "ReversedRoles", "ReversedPairs"):
         measures[name] = {}
     traffic: DailyCycle | DatedLevel
     if calendar := profile["calendar"]:
@@ -85,7 +86,7 @@ def _migrate_profile(profile: Record) -> Record:
         traffic = DatedLevel(profile["median_row_count"], volume_state[0], int(volume_state[1]))
     hours = range(24) if profile.get("has_scheduled_rows") else profile.get("batch_hours", ())
     silence |= {
-        "rates": rates * ~np.isin(groups // 2, (2, 4)),
+        "rates": rates * (groups // 2 != 2),
         "direction_shares": profile["direction_shares"],
     }
     return {

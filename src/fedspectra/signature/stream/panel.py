@@ -1,10 +1,12 @@
-"""The slices of a bank's traffic that have rows regularly: busy accounts and channels."""
+"""The slices of a bank's traffic that have rows regularly: busy accounts, counterparties, rails."""
 
 import math
+from functools import lru_cache
 from typing import NamedTuple, Self
 
 import msgspec
 import numpy as np
+import polars as pl
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
@@ -15,12 +17,12 @@ from fedspectra.kernels.compilation import compile_inline_kernel, compile_kernel
 from fedspectra.protocol.evidence import SLOTS_PER_DAY
 from fedspectra.signature.stream.reader import ReadPlan
 from fedspectra.signature.stream.rows import Rows
-from fedspectra.tables.keys import mix_codes
+from fedspectra.tables.keys import compute_node_keys, mix_codes
 
-OWN_ACCOUNTS, EXTERNAL_ACCOUNTS, CHANNELS = (0, 1), (2, 3), (4, 5)
+OWN_ACCOUNTS, EXTERNAL_ACCOUNTS, CHANNELS, BANKS = (0, 1), (2, 3), (4, 5), (6, 7)
 """The groups of slices: accounts as senders and as receivers, and then the outbound and the inbound
-rows of channels."""
-_GROUP_COUNT = 4
+rows of channels and of counterparty banks."""
+_GROUP_COUNT = 8
 HORIZONS = 2 ** (np.arange(-6, 33) / 4)
 """The lengths of silence that are tested, in slots of the bank's mean exposure."""
 _MAX_AGE = 4 * SLOTS_PER_DAY
@@ -64,7 +66,8 @@ class Panel(msgspec.Struct, frozen=True):
                 is_first = history.is_own[used_rows, column]
                 column_groups = OWN_ACCOUNTS[column], EXTERNAL_ACCOUNTS[column]
             else:
-                is_first, column_groups = history.is_own[used_rows, 0], CHANNELS
+                is_first = history.is_own[used_rows, 0]
+                column_groups = (CHANNELS, BANKS)[column - len(OWN_ACCOUNTS)]
             for group, mask in zip(column_groups, (is_first, ~is_first), strict=True):
                 keys, counts = np.unique_counts(all_keys[used_rows[mask], column])
                 factors = _estimate_rate_factors(counts) ** (group < CHANNELS[0])
@@ -117,7 +120,7 @@ class SliceActivity(NamedTuple):
     panel: Panel
     keys: NDArray[np.uint64]
     slices: NDArray[np.int16]
-    """`[n, 3]`: the key of each row's sender, receiver and channel, and its slice."""
+    """`[n, 3 or 4]`: the key of each row's sender, receiver, channel and bank, and its slice."""
     presence: BoolArray
     """`[slot, slice]`: whether the slice has a current row, in a slot that has routine rows."""
     silence: NDArray[np.float32]
@@ -245,7 +248,7 @@ def _estimate_rate_factors(counts: NDArray[np.intp]) -> Float64Array:
 
 
 def _list_slice_keys(rows: Rows) -> NDArray[np.uint64]:
-    """Return `[n, 3]`: the keys of each row's sender, receiver and channel.
+    """Return `[n, 3 or 4]`: the keys of each row's sender, receiver, channel and bank.
 
     The key of an account in one role is the complement of its key in the other.
     """
@@ -254,8 +257,20 @@ def _list_slice_keys(rows: Rows) -> NDArray[np.uint64]:
     if transfers.channel is not None:
         channels = channels * 256 + transfers.channel
     # No account has an id this close to the smallest integer.
-    channel_keys = mix_codes((channels + -(1 << 63)).view(np.uint64))
-    return np.column_stack([senders, ~receivers, channel_keys])
+    columns = [senders, ~receivers, mix_codes((channels + -(1 << 63)).view(np.uint64))]
+    if transfers.src_bank is not None and transfers.dst_bank is not None:
+        bank_keys = _hash_bank_codes(rows.bank_codes)
+        columns.append(
+            np.where(
+                rows.is_own[:, 0], bank_keys[transfers.dst_bank], ~bank_keys[transfers.src_bank]
+            )
+        )
+    return np.column_stack(columns)
+
+
+@lru_cache(maxsize=1024)
+def _hash_bank_codes(codes: tuple[str, ...]) -> NDArray[np.uint64]:
+    return mix_codes(compute_node_keys(pl.Series(codes)))
 
 
 @compile_kernel
@@ -323,7 +338,7 @@ def _track_runs(
     channel_sums = np.zeros((2, len(presence)))
     for slot in range(len(presence)):
         for index, group in enumerate(groups):
-            is_channel, first = group >= CHANNELS[0], first_horizons[index]
+            is_channel, first = CHANNELS[0] <= group <= CHANNELS[1], first_horizons[index]
             exposure = exposures[int(is_channel), slot]
             if (
                 not is_channel

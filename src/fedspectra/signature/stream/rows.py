@@ -38,6 +38,7 @@ class Rows:
     """`[n, 2]` node keys."""
     is_own: BoolArray
     """`[n, 2]`: whether the endpoint is an account of this bank."""
+    bank_codes: tuple[str, ...]
     copy_delays: Float64Array
     """Seconds since the last row of the same pair, amount and end-to-end id, or infinity."""
     copy_counts: Float64Array
@@ -209,6 +210,7 @@ class RowIndex:
             is_current=is_current,
             endpoint_keys=endpoint_keys,
             is_own=graph.account_rows[nodes] >= 0,
+            bank_codes=graph.bank_codes,
             copy_delays=copy_delays,
             copy_counts=copy_counts,
             has_repeated_id=has_repeated_id,

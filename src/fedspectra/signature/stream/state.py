@@ -15,6 +15,8 @@ from fedspectra.detection.stream_statistics import (
     DORMANT_PAIRS,
     INTERNAL_PAIRS,
     NEW_PAIRS,
+    REVERSED_PAIRS,
+    REVERSED_ROLES,
 )
 from fedspectra.graph.version import Graph
 from fedspectra.protocol.evidence import (
@@ -170,7 +172,9 @@ def find_freeze_time(incidents: Sequence[Incident]) -> float:
     has_new_pairs = incident.kind == "phantom" or any(
         each.name in names for each in (NEW_PAIRS, DORMANT_PAIRS, INTERNAL_PAIRS)
     )
-    return (incident.started_at or math.inf) if has_new_pairs else math.inf
+    if has_new_pairs or (REVERSED_PAIRS.name in names and REVERSED_ROLES.name not in names):
+        return incident.started_at or math.inf
+    return math.inf
 
 
 def describe_conditions(incidents: Sequence[Incident], plan: ReadPlan, time: float) -> Conditions:

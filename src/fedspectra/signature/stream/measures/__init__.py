@@ -6,6 +6,7 @@ from fedspectra.signature.stream.measures.accounts import (
     DenseBlock,
     ReversedRoles,
     SilentAccounts,
+    SilentBanks,
     SilentChannels,
 )
 from fedspectra.signature.stream.measures.copies import (
@@ -20,6 +21,7 @@ from fedspectra.signature.stream.measures.pairs import (
     DormantPairs,
     InternalPairs,
     NewPairs,
+    ReversedPairs,
 )
 from fedspectra.signature.stream.measures.values import ForeignRows, ScaledAmounts
 from fedspectra.signature.stream.measures.volume import MissingBacklog, OneWayFlow, Thinning, Volume
@@ -41,9 +43,11 @@ AnyMeasure = (
     | Thinning
     | OneWayFlow
     | SilentAccounts
+    | SilentBanks
     | SilentChannels
     | Volume
     | ReversedRoles
+    | ReversedPairs
     | ScaledAmounts
 )
 MEASURE_TYPES: tuple[type[AnyMeasure], ...] = get_args(AnyMeasure)

@@ -1,13 +1,13 @@
 """Slices of the panel that act out of character: silent, in the opposite role, or as a block."""
 
-from typing import Self
+from typing import ClassVar, Self
 
 import numpy as np
 
 from fedspectra.detection import stream_statistics
 from fedspectra.detection.stream_parameters import STREAM_PARAMETERS as PARAMETERS
 from fedspectra.signature.stream.measures.base import MIN_ROW_COUNT, Measure, Moments, SlotFeatures
-from fedspectra.signature.stream.panel import EXTERNAL_ACCOUNTS, HORIZONS, OWN_ACCOUNTS
+from fedspectra.signature.stream.panel import BANKS, EXTERNAL_ACCOUNTS, HORIZONS, OWN_ACCOUNTS
 
 _BUSIER_HORIZONS = np.maximum(np.arange(len(HORIZONS)) - 6, 0)
 """By horizon: the one within which the slices are expected that are 3 times as busy."""
@@ -15,8 +15,6 @@ _SILENCE_PROBABILITIES = np.triu(
     np.exp(-PARAMETERS.overdue_row_count * HORIZONS / HORIZONS[:, None])
 )
 """`[i, j]`: the probability that a slice first expected within horizon i is silent throughout j."""
-_GROUP_SETS = (OWN_ACCOUNTS, EXTERNAL_ACCOUNTS, *zip(OWN_ACCOUNTS, EXTERNAL_ACCOUNTS, strict=True))
-"""The sets of the panel's groups by which a fault can select rows."""
 _BLOCK_SLOT_COUNT = 48
 _MIN_DEVIATION = 2.0
 """The largest of many tests is always positive, so a smaller deviation counts as 0."""
@@ -71,13 +69,14 @@ class SilentChannels(Measure):
         return Moments(*slots.activity.channel_sums)
 
 
-class SilentAccounts(Measure):
-    """Tests whether more busy accounts are silent than stop for reasons of their own.
+class _SilenceMeasure(Measure):
+    """Tests whether more slices are silent than stop for reasons of their own.
 
-    The score is that of the clearest binomial test over `_GROUP_SETS` and `HORIZONS`.
+    The score is that of the clearest binomial test over `group_sets` and `HORIZONS`.
     """
 
-    statistic = stream_statistics.SILENT_ACCOUNTS
+    group_sets: ClassVar[tuple[tuple[int, ...], ...]]
+    """The sets of the panel's groups by which a fault can select rows."""
 
     benign_share: float
     """The share of the slices that may be silent at this bank."""
@@ -87,7 +86,7 @@ class SilentAccounts(Measure):
         """Raise `benign_share` by the slices' overdispersion: the squared coefficient of variation
         of a slice's share of the rows, between blocks of 4 hours."""
         presence, groups = history.activity.presence, history.activity.panel.groups
-        presence = presence[:, np.isin(groups, OWN_ACCOUNTS + EXTERNAL_ACCOUNTS)]
+        presence = presence[:, np.isin(groups, np.concatenate(cls.group_sets))]
         starts = np.arange(0, len(presence), _BLOCK_SLOT_COUNT)
         counts = np.add.reduceat(presence, starts, dtype=int)
         # Presence hides the variation of a slice that is in most slots.
@@ -98,9 +97,7 @@ class SilentAccounts(Measure):
         return cls(PARAMETERS.min_benign_share + dispersion)
 
     def measure_slots(self, slots: SlotFeatures) -> Moments | None:
-        if slots.conditions.has_new_accounts and not self.is_alarmed(slots):
-            return None
-        counts = [slots.activity.silence[:, :, each] for each in _GROUP_SETS]
+        counts = [slots.activity.silence[:, :, each] for each in self.group_sets]
         sizes, silent_counts, _ = np.stack([each.sum(axis=2) for each in counts], 2, dtype=float)
         shares = silent_counts / (sizes + 1)
         # A loss includes the busiest slices, and they are the first to return after it.
@@ -118,3 +115,26 @@ class SilentAccounts(Measure):
         deviations *= deviations >= _MIN_DEVIATION
         ages = np.stack([each[2].min(axis=1) for each in counts], 1)[clearest] - 1
         return Moments(deviations, np.maximum(deviations, 1) / shares[clearest], age=ages)
+
+
+class SilentAccounts(_SilenceMeasure):
+    """Tests the own and the external accounts, the senders and the receivers."""
+
+    statistic = stream_statistics.SILENT_ACCOUNTS
+    group_sets = (
+        OWN_ACCOUNTS,
+        EXTERNAL_ACCOUNTS,
+        *zip(OWN_ACCOUNTS, EXTERNAL_ACCOUNTS, strict=True),
+    )
+
+    def measure_slots(self, slots: SlotFeatures) -> Moments | None:
+        if slots.conditions.has_new_accounts and not self.is_alarmed(slots):
+            return None
+        return super().measure_slots(slots)
+
+
+class SilentBanks(_SilenceMeasure):
+    """Tests the counterparty banks, in both directions and in each."""
+
+    statistic = stream_statistics.SILENT_BANKS
+    group_sets = (BANKS, BANKS[:1], BANKS[1:])

@@ -113,6 +113,8 @@ class Measure(msgspec.Struct, kw_only=True, tag=True):
     """Whether its total counts rows that most healthy slots lack, so that one row is evidence."""
     min_rate: ClassVar[float] = -np.inf
     """The lowest rate that counts as usual."""
+    backtest_proxy: ClassVar[Statistic | None] = None
+    """The statistic whose deviations the backtest takes for the slots in which this has none."""
 
     ceiling: float | None = None
     """The largest rate that counts as usual. It exposes a fault that spans the whole history."""

@@ -1,4 +1,4 @@
-"""Rows between accounts that have no history with each other."""
+"""Rows between accounts that have no history with each other, or the opposite one."""
 
 from typing import Self
 
@@ -156,6 +156,24 @@ class InternalPairs(Measure):
                 slots.sum_by_stratum(is_used),
             ]
         )
+
+
+class ReversedPairs(Measure):
+    """Counts the rows whose pair is known only in the other direction."""
+
+    statistic = stream_statistics.REVERSED_PAIRS
+    backtest_proxy = stream_statistics.REVERSED_ROLES  # Half of a history has no lookback.
+    min_routine_row_count = MIN_ROW_COUNT
+
+    def measure_slots(self, slots: SlotFeatures) -> Moments | None:
+        rows, share = slots.rows, slots.conditions.faulty_lookback_share
+        is_reliable = share <= PARAMETERS.max_swapped_lookback_share
+        if not (is_reliable or self.is_alarmed(slots)):
+            return None
+        is_used = rows.is_routine & rows.has_lookback & (~rows.is_new_pair | rows.has_known_reverse)
+        total = is_reliable * slots.sum_by_stratum(is_used & rows.is_new_pair)
+        moments = Moments(total, slots.sum_by_stratum(is_used), is_reference=is_reliable)
+        return slots.add_surge_variance(moments)
 
 
 def _create_novelty_moments(
