@@ -227,6 +227,7 @@ def _accept_bank(bank: Bank, reference: Reference, version: int) -> None:
         return
     has_lasting_alarm = has_signature_alarm and last.is_revoked and last.started_at is None
     if bank.is_flagged or has_lasting_alarm or is_continued(last, bank.data_time):
+        last.ended_at = bank.data_time if bank.is_flagged else last.ended_at
         last.is_accepted, bank.is_flagged, bank.accepted_version = True, False, version
         for later, earlier in itertools.pairwise(reversed(bank.incidents)):
             if earlier.kind != last.kind or not is_continued(earlier, later.started_at):
