@@ -52,7 +52,10 @@ async def test_batch_with_an_error_changes_nothing_and_a_repetition_completes(
     tmp_path, operator, read_table, monkeypatch
 ):
     monkeypatch.setattr(client, "MAX_BATCH_LENGTH", 3)
-    with pytest.raises(FedspectraError, match="'C1' of 'g' already names 'c'"):
+    with monkeypatch.context() as patch, pytest.raises(InputError, match="7 banks would exceed"):
+        patch.setattr(client, "MAX_BANK_COUNT", 6)
+        await enroll_banks(operator, read_table(TABLE))
+    with pytest.raises(InputError, match=r"'C1' of 'g' already names 'c'.* first 3 of 5 changes"):
         await enroll_banks(operator, read_table(TABLE.replace("G1", "C1")))
     assert [*await operator.get_enrollments()] == ["a", "b", "c", "d", "e"]
 

@@ -114,7 +114,10 @@ def renew_banks(
     count, other_ids = call_operator(kit_directory, timeout, renew_bank_certificates)
     print(f"Renewed the certificates of {count:,} banks.")
     if other_ids:
-        print(f"Use `renew` for those whose client has never asked for one: {' '.join(other_ids)}")
+        print(
+            f"{len(other_ids):,} banks have not run a client of this release yet, such as "
+            f"{', '.join(other_ids[:10])}. Repeat the command once they have, or use `renew`."
+        )
 
 
 def revoke_bank(

@@ -17,6 +17,7 @@ from fedspectra.protocol.configuration import ChangeProgress, Configuration, Sig
 from fedspectra.protocol.errors import InputError, VerificationError
 from fedspectra.protocol.keys import KeyInventory, ReplicaFiles
 from fedspectra.protocol.kit import Enrollment, ReplicaAddress, read_kit, validate_name
+from fedspectra.protocol.limits import MAX_BANK_COUNT
 from fedspectra.protocol.notification import Acknowledgement, IncidentReport
 from fedspectra.protocol.operator import (
     BACKUP_PATH,
@@ -195,10 +196,19 @@ class OperatorClient:
         if len(changes) == 1:  # A replica of release 0.3 has only this endpoint.
             await self._put_enrollment(*changes[0])
             return
+        count = len({name for name, each in current.items() if not each.revoked} | {*requests})
+        if count > MAX_BANK_COUNT:
+            raise InputError(f"{count} banks would exceed the limit of {MAX_BANK_COUNT}.")
         for start in range(0, len(changes), MAX_BATCH_LENGTH):
             batch = dict(changes[start : start + MAX_BATCH_LENGTH])
             change = EnrollmentChanges(operation_id=secrets.token_hex(16), enrollments=batch)
-            await self._request_json("POST", "/v1/enrollments", int, change)
+            try:
+                await self._request_json("POST", "/v1/enrollments", int, change)
+            except RejectedError as error:
+                raise InputError(
+                    f"{error} The first {start} of {len(changes)} changes are enrolled, and count "
+                    "toward the quorum. Correct the cause, and repeat the command."
+                ) from error
 
     async def set_suspension(self, client_id: ClientId, *, is_suspended: bool) -> None:
         """Take the bank's accounts out of the quorum, or return them. Its key stays valid.
