@@ -94,6 +94,18 @@ def test_few_alerts_may_halve_unless_the_consortiums_validation_has_fallen(
     assert select_version(42, published_auprcs=(0.4, 0.3, 0.4)).model_version.version == 42
 
 
+def test_suspect_version_is_also_compared_with_the_serving_one(select_version, monkeypatch):
+    def assess_epochs(graph, examples, epochs):
+        scores = {40: [0.2] * 30, 41: [0.2] * 20 + [0.9] * 3, 42: [0.2] * 30}
+        return [Assessment(np.pad(scores[each.version], 500), np.zeros(0)) for each in epochs]
+
+    monkeypatch.setattr(gate, "assess_epochs", assess_epochs)
+    for version in (40, 41):
+        select_version(version, published_auprcs=(0.4,))
+
+    assert "above 0.5, against 3" in select_version(42, published_auprcs=(0.1,)).hold_message
+
+
 def test_early_versions_and_a_rollback_pass(select_version):
     select_version(3)
     assert select_version(4, 0).model_version.version == 4

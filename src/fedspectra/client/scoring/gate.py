@@ -147,9 +147,15 @@ class VersionGate:
         references = [
             self._load_applicable_version(name, graph) or accepted for name in _REFERENCES
         ]
+        is_suspect = _is_suspect(latest, references)
+        references += [accepted] * is_suspect
         epochs += (self._epochs.get_epoch(graph, examples, each) for each in references)
-        candidate, lowest_loss, most_alerts = assess_epochs(graph, examples, epochs)
-        return judge_candidate(candidate, lowest_loss, most_alerts, _is_suspect(latest, references))
+        candidate, lowest_loss, most_alerts, *serving = assess_epochs(graph, examples, epochs)
+        # With few alerts, the reference is chosen at a lower threshold, and may have none of them.
+        for each in serving:
+            if (verdict := judge_candidate(candidate, lowest_loss, each, is_suspect)).objection:
+                return verdict
+        return judge_candidate(candidate, lowest_loss, most_alerts, is_suspect)
 
     def _load_version(self, name: str) -> ModelVersion | None:
         revision = read_file_revision(self._directory / name)
