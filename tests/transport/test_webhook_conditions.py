@@ -36,7 +36,9 @@ class VirtualTimeLoop(asyncio.SelectorEventLoop):
 def create_operator_notifier(_directory, _monkeypatch, is_available):
     def get_status():
         peer = SimpleNamespace(name="replica-2", version=7, is_healthy=is_available())
-        return SimpleNamespace(round=SimpleNamespace(elapsed_seconds=0), replicas=[peer])
+        return SimpleNamespace(
+            round=SimpleNamespace(elapsed_seconds=0), replicas=[peer], list_active_clients=list
+        )
 
     policy = SimpleNamespace(rounds=SimpleNamespace(round_deadline=240))
     replica = SimpleNamespace(
@@ -47,7 +49,7 @@ def create_operator_notifier(_directory, _monkeypatch, is_available):
             rank_replicas=lambda: ["replica-1"],
             is_healthy=lambda _: is_available(),
         ),
-        chain=SimpleNamespace(latest=SimpleNamespace(policy=policy)),
+        chain=SimpleNamespace(latest=SimpleNamespace(policy=policy), versions=[]),
         get_status=get_status,
         incidents=SimpleNamespace(version=-1),
     )
