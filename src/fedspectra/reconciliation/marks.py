@@ -24,6 +24,8 @@ REPEAT_FACTOR = 1.25
 POSTING_EFFECT = 0.3
 """A bank with a larger, significant excess counts as posting a batch too."""
 MIN_MARKED_ERROR = 0.015
+_AGREEING_SHIFT = 8
+_AGREEING = IRREGULAR << _AGREEING_SHIFT
 
 
 class SlotMarker:
@@ -77,7 +79,14 @@ def mark_effects(effects: FloatArray, variances: FloatArray) -> Int32Array:
     errors = np.sqrt(variances + MIN_MARKED_ERROR**2)
     is_posting = effects > np.maximum(POSTING_EFFECT, BURST_DEVIATION * errors)
     is_deviant = np.abs(effects) > BURST_DEVIATION * errors
-    return np.asarray(IRREGULAR @ is_posting + DEVIANT @ is_deviant, np.int32)[None]
+    is_agreeing = effects + errors < POSTING_EFFECT
+    marks = IRREGULAR @ is_posting + DEVIANT @ is_deviant + _AGREEING @ is_agreeing
+    return np.asarray(marks, np.int32)[None]
+
+
+def merge_marks(volume_marks: Int32Array, effect_marks: Int32Array) -> Int32Array:
+    """Return the marks of both, without the bursts that the references have too."""
+    return volume_marks & ~(effect_marks >> _AGREEING_SHIFT) | effect_marks & (UNKNOWN - 1)
 
 
 def find_bursts(volumes: FloatArray) -> BoolArray:

@@ -28,7 +28,7 @@ from fedspectra.reconciliation.envelopes import FLAGGED, HEALTHY, SUSPECTED, Cou
 from fedspectra.reconciliation.evidence import create_daily_interval, create_slot_interval
 from fedspectra.reconciliation.incidents import summarize_incidents
 from fedspectra.reconciliation.links import Link, Mirror, Publication
-from fedspectra.reconciliation.marks import SlotMarker
+from fedspectra.reconciliation.marks import SlotMarker, merge_marks
 from fedspectra.reconciliation.series import SLOT_COUNT
 from fedspectra.reconciliation.slot_scorer import SlotScorer
 
@@ -220,7 +220,8 @@ class Reconciler:
         latest = self._publication
         marks = self._slot_marks
         if counts.slots and (found := self._slot_scorer.marks):
-            marks = marks | found.select_periods(counts.slots.end - SLOT_COUNT, counts.slots.end, 0)
+            end = counts.slots.end
+            marks = merge_marks(marks, found.select_periods(end - SLOT_COUNT, end, 0))
         if not (
             latest
             and latest.counts is counts
