@@ -184,3 +184,15 @@ def test_accepted_difference_stays_accepted_after_a_restart(keeps_memory):
     rounds.run_steps(steps[4:10]).restart_banks(keeps_memory=keeps_memory)
     ((name, (incident,)),) = rounds.run_steps(steps[10:]).incidents.items()
     assert name == "b01" and incident.is_accepted
+
+
+def test_drop_beyond_an_accepted_one_is_flagged_until_all_rows_are_restored():
+    network = DailyNetwork(0, is_stream=False)
+    true_counts, rounds = network.counts.copy(), Rounds(network)
+    network.scale_rows(1, 0.85)
+    rounds.run_steps([0] * 3).run_round({"b01": network.create_counts(1, 0)}, ["b01"])
+    rounds.run_steps([0] * 2)
+    network.scale_rows(1, 0.6)
+    assert [each.is_open for each in rounds.run_steps([1] * 2).incidents["b01"]] == [False, True]
+    network.counts = true_counts
+    assert [each.is_open for each in rounds.run_steps([2]).incidents["b01"]] == [False, False]
