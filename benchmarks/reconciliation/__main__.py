@@ -7,7 +7,7 @@ import argparse
 import json
 from collections import Counter, defaultdict
 
-from benchmarks.reconciliation.cost import measure_counting, measure_exchange
+from benchmarks.reconciliation.cost import measure_counting, measure_exchange, measure_mailbox
 from benchmarks.reconciliation.scenarios import count_scenario_outcomes
 from benchmarks.reconciliation.windows import count_window_outcomes
 
@@ -33,6 +33,7 @@ def main() -> None:
         for is_matching in (False, True):
             name = "hub_with_matching" if is_matching else "hub"
             result[name] = measure_exchange(10 if arguments.quick else 400, is_matching)
+        result["mailbox"] = measure_mailbox(300 if arguments.quick else 10_000)
         result["counting"] = measure_counting(3_000_000 if arguments.quick else 120_000_000)
     for index, messiness in enumerate((0.0,) if arguments.quick else (0.0, 0.5, 1.0)):
         seeds = range(300 + 10 * index, 310 + 10 * index)[: 1 if arguments.quick else None]

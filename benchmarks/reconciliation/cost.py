@@ -4,14 +4,19 @@ import time
 from itertools import pairwise
 from types import SimpleNamespace
 
+import msgspec
 import numpy as np
 import polars as pl
 
 from benchmarks.matching import hub
 from benchmarks.matching.network import MatchingNetwork
 from benchmarks.matching.replay import START_ROUND_COUNT
+from benchmarks.reconciliation.traffic import ITEM_BYTES, MailboxTraffic
+from fedspectra.coordinator.mailbox import Mailbox
 from fedspectra.graph.transfers import TransferPart, Transfers
 from fedspectra.matching.parameters import PARAMETERS
+from fedspectra.protocol.kit import Enrollment
+from fedspectra.protocol.mailbox import Item, MailboxCursor, MailboxRequest
 from fedspectra.reconciliation.counting import RowCounter
 from fedspectra.reconciliation.timeline import build_timeline
 
@@ -37,6 +42,35 @@ def measure_exchange(bank_count: int, is_matching: bool) -> dict:
         "max_round_bytes": max(sizes[START_ROUND_COUNT:]),
         "max_round_cpu_seconds": round(max(seconds[START_ROUND_COUNT:]), 3),
     }
+
+
+def measure_mailbox(bank_count: int) -> dict:
+    """Measure the replica's own work for a round of `MailboxTraffic`, without HTTP."""
+    traffic, mailbox = MailboxTraffic(bank_count), Mailbox()
+    names = [f"bank-{index:05}" for index in range(bank_count)]
+    enrollments, cursors = (
+        dict.fromkeys(names, Enrollment(1, "")),
+        dict.fromkeys(names, MailboxCursor()),
+    )
+    decoder, result = msgspec.msgpack.Decoder(MailboxRequest), {}
+    for round_number, label in enumerate(("start", "", "", "round")):
+        seconds = byte_count = item_count = 0
+        for index, name in enumerate(names):
+            recipients = traffic.list_recipients(index, round_number) if round_number else ()
+            items = [Item(names[each], bytes(ITEM_BYTES)) for each in recipients]
+            body = msgspec.msgpack.encode(MailboxRequest(cursor=cursors[name], items=items))
+            started_at = time.process_time()
+            reply = mailbox.handle_request(name, decoder.decode(body), enrollments, 0)
+            byte_count += len(body) + len(msgspec.msgpack.encode(reply))
+            seconds += time.process_time() - started_at
+            cursors[name], item_count = reply.cursor, item_count + len(items)
+        if label:
+            result[label] = {
+                "items": item_count,
+                "bytes": byte_count,
+                "cpu_seconds": round(seconds, 2),
+            }
+    return result
 
 
 def measure_counting(row_count: int, member_count: int = 10_000) -> dict:

@@ -1,6 +1,6 @@
 """A bank's part in reconciliation: counts and envelopes in, envelopes and evidence out."""
 
-from collections.abc import Container, Sequence
+from collections.abc import Container, Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -11,7 +11,14 @@ from fedspectra.detection.reconciliation.statistics import (
     SUSPECT_DEVIATION,
 )
 from fedspectra.protocol.disagreement import Disagreement
-from fedspectra.protocol.evidence import DAY_SECONDS, SLOTS_PER_DAY, STREAM_SOURCE, Evidence
+from fedspectra.protocol.evidence import (
+    DAY_SECONDS,
+    SLOTS_PER_DAY,
+    STREAM_SOURCE,
+    Cursor,
+    Evidence,
+    Interval,
+)
 from fedspectra.protocol.incident import Incident
 from fedspectra.protocol.manifest import Contributor
 from fedspectra.reconciliation.counting import Counts
@@ -29,7 +36,7 @@ from fedspectra.reconciliation.evidence import create_daily_interval, create_slo
 from fedspectra.reconciliation.incidents import summarize_incidents
 from fedspectra.reconciliation.links import Link, Mirror, Publication
 from fedspectra.reconciliation.marks import SlotMarker, merge_marks
-from fedspectra.reconciliation.series import SLOT_COUNT
+from fedspectra.reconciliation.series import COUNTS, SLOT_COUNT
 from fedspectra.reconciliation.slot_scorer import SlotScorer
 
 MIN_BACKLOG_SHARE = 0.002
@@ -73,7 +80,7 @@ class Reconciler:
         self._is_known = np.zeros(0, np.bool_)
         self._publication: Publication | None = None
         self._days: DailyComparison | None = None
-        self._day_inputs: object = None
+        self._day_inputs: tuple[object, ...] = ()
         self._own_day_serial = self._day_serial = 0
         self._judgement: tuple[DailyFault, DailyNorm] | None = None
         self._is_suspected = self._has_backlog = False
@@ -87,7 +94,8 @@ class Reconciler:
         """Make `counts` and `incidents` the bank's present ones."""
         previous = self._counts
         summary = summarize_incidents(incidents, counts.slots is not None)
-        if counts.slots and (counts is not previous or summary[2] != self._incidents[2]):
+        is_changed = counts is not previous or summary.faulty_slots != self._incidents.faulty_slots
+        if counts.slots and is_changed:
             self._slot_marks, self._is_known = self._marker.mark_slots(counts, summary.faulty_slots)
         self._counts, self._incidents = counts, summary
         if counts is previous:
@@ -129,23 +137,8 @@ class Reconciler:
             return Findings({})
         counts, incidents, mirrors = publication.counts, self._incidents, self._list_mirrors()
         cursors, days, intervals = entry.cursors if entry else {}, self._days, {}
-        fault = None
-        if self._judgement and days.sums:
-            result: DailyFault | None
-            result, norm = self._judgement
-            fault = result if result.level >= 1 else None
-            # A stream whose graph was built again has no appended parts for a while.
-            cursor = cursors.get(SLOT_SOURCE) or cursors.get(STREAM_SOURCE)
-            was_stream = bool(cursor and (cursor.time or 0) > counts.days.end * DAY_SECONDS)
-            if is_stream := counts.late_share is not None or was_stream:
-                result = find_new_fault(
-                    result, days.sums, norm, incidents.explained_days, incidents.open_signs
-                )
-                if self._has_backlog and result and result.level > CLOSING_LEVEL:
-                    result = result if result.sign_index else None
-            intervals[DAILY_SOURCE] = result and create_daily_interval(
-                result, counts.snapshot, cursors.get(DAILY_SOURCE), is_stream
-            )
+        fault = self._judgement[0] if self._judgement and self._judgement[0].level >= 1 else None
+        intervals[DAILY_SOURCE] = self._create_daily_interval(counts, days, cursors)
         self._is_suspected = False
         if scored := self._slot_scorer.score_slots(publication, mirrors, incidents, days, fault):
             end, scores = scored
@@ -168,6 +161,26 @@ class Reconciler:
             evidence, merge_disagreements(found), (len(names), reference_count) if names else None
         )
 
+    def _create_daily_interval(
+        self, counts: Counts, days: DailyComparison, cursors: Mapping[str, Cursor]
+    ) -> Interval | None:
+        if self._judgement is None or days.sums is None:
+            return None
+        (fault, norm), incidents = self._judgement, self._incidents
+        # A stream whose graph was built again has no appended parts for a while.
+        cursor = cursors.get(SLOT_SOURCE) or cursors.get(STREAM_SOURCE)
+        was_stream = bool(cursor and (cursor.time or 0) > counts.days.end * DAY_SECONDS)
+        if is_stream := counts.late_share is not None or was_stream:
+            new = find_new_fault(
+                fault, days.sums, norm, incidents.explained_days, incidents.open_signs
+            )
+            if new is None or (
+                self._has_backlog and new.level > CLOSING_LEVEL and not new.sign_index
+            ):
+                return None
+            fault = new
+        return create_daily_interval(fault, counts.snapshot, cursors.get(DAILY_SOURCE), is_stream)
+
     def _get_link(self, name: str) -> Link:
         if name not in self._links:
             self._links[name] = Link(name)
@@ -187,7 +200,9 @@ class Reconciler:
             name: size for name, size in zip(counts.names, totals.tolist(), strict=True) if size
         }
         for name, link in self._references.items():
-            mirrored = int(link.mirror.days.values[1:3].sum(dtype=np.int64)) if link.mirror else 0
+            mirrored = (
+                int(link.mirror.days.values[COUNTS].sum(dtype=np.int64)) if link.mirror else 0
+            )
             # A new reference costs a history, so it must be clearly larger.
             sizes[name] = 2 * max(sizes.get(name, 0), mirrored)
         names = sorted(sorted(sizes, key=lambda name: -sizes[name])[:count])
@@ -210,9 +225,7 @@ class Reconciler:
             if days.sums:
                 fault, norm, self.memory = judge_days(days, mirrors, incidents, self.memory)
                 self._judgement = fault, norm
-            has_own_change = (
-                not isinstance(self._day_inputs, tuple) or inputs[0] != self._day_inputs[0]
-            )
+            has_own_change = inputs[:1] != self._day_inputs[:1]
             if has_own_change or not (previous and np.array_equal(previous.columns, days.columns)):
                 self._day_serial += 1
             self._day_inputs = inputs

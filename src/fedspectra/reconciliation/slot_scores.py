@@ -9,11 +9,12 @@ from fedspectra.reconciliation.series import CREDIT, DEBIT
 from fedspectra.reconciliation.windows import SlotScore, measure_volume_changes, score_windows
 
 MIN_ERROR = 0.0015
-"""This and the next four give the part of a standard error that all slots have in common."""
+"""This and the next three give the part of a standard error that all slots have in common."""
 ERROR_PER_DISPERSION = 0.024
 SCATTER_ERROR_PER_DISPERSION = 0.1
 ERROR_PER_INHERITED_DEFICIT = 0.2
 """The share of an unexported product changes during the day."""
+MAX_DAILY_DISPERSION = 0.7
 POSTING_TOLERANCE = 0.3
 """Per share of the banks that post a batch. Others do too, with batches too small to be found."""
 EXTRA_POSTING_TOLERANCE = 0.8
@@ -70,7 +71,8 @@ def score_counts(
     scatter_errors = np.sqrt(
         (
             MIN_ERROR
-            + SCATTER_ERROR_PER_DISPERSION * dispersions.clip(min(daily_dispersion, 0.7) / 2)
+            + SCATTER_ERROR_PER_DISPERSION
+            * dispersions.clip(min(daily_dispersion, MAX_DAILY_DISPERSION) / 2)
         )
         ** 2
         + 4 * dispersions / (baseline.learned_sizes + 1)
