@@ -51,7 +51,7 @@ def test_parts_arrive_whole_and_archives_are_cut(tmp_path, period, settings, int
 
 @pytest.mark.parametrize(
     ("day_count", "archived_day_count", "expected"),
-    [(10, 10, 7), (10, 9.5, 7), (7, 7, 6), (7, 6.75, 6.75), (7, 3, 6), (2, 2, 1.5)],
+    [(100, 100, 10), (10, 10, 7), (10, 9.5, 7), (7, 7, 6), (7, 6.75, 6.75), (7, 3, 6), (2, 2, 1.5)],
 )
 def test_baseline_has_a_week_if_the_files_allow(tmp_path, day_count, archived_day_count, expected):
     rows = create_transfers(day_count, rows_per_slot=8)

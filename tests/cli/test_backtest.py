@@ -69,6 +69,22 @@ def test_backtest_lists_the_past_incident_and_what_would_be_caught(tmp_path):
     assert not (tmp_path / "state").exists()
 
 
+def test_control_totals_show_a_drop_that_the_rows_alone_hide(tmp_path):
+    start = (pl.col("timestamp") // HOUR * HOUR).alias("period_start")
+    totals = TRANSFERS.group_by(start).len("row_count").sort("period_start")
+    totals.with_columns(period_end=pl.col("period_start") + HOUR).write_parquet("totals.parquet")
+    path = write_bank(tmp_path, split_by_period(TRANSFERS.drop("transfer_id"), 2 * HOUR))
+    command = "backtest", path, "--json", "--fault", "random_drop"
+
+    (alone,) = json.loads(run_command(*command))["sensitivity"]
+    path.write_text(f'{path.read_text()}control_totals = "totals.parquet"')
+    result = json.loads(run_command(*command))
+
+    assert (alone["smallest_rate"] or 1) > 0.25 and "control_totals" in alone["advice"][0]
+    assert result["sensitivity"][0]["smallest_rate"] <= 0.02
+    assert not result["incidents"]
+
+
 def test_fault_of_the_whole_history_is_an_incident_and_prevents_trials(tmp_path):
     path = write_bank(tmp_path, split_by_period(repeat_hours(-216, 0), 6 * HOUR))
 

@@ -21,6 +21,7 @@ from fedspectra.signature.stream.slots import (
 HISTORY_SECONDS = 7 * DAY_SECONDS
 """These rows only form the baseline. With 3 days, most healthy banks with batch payments got a
 false incident (journal/backtest.md), so only files that span under 8 days get less."""
+_MAX_REPLAY_SECONDS = 90 * DAY_SECONDS
 _MAX_DELIVERY_SECONDS = 2 * DAY_SECONDS
 """Without `export_interval`, a part whose rows span more is an archive of many deliveries."""
 _MAX_PROBE_COUNT = 1 << 20
@@ -52,7 +53,7 @@ def plan_deliveries(graph: Graph, schedule: FeedSchedule) -> Deliveries:
     first_time, last_time = find_history_extent(probes, resolution)
     span = last_time - first_time
     arrivals, archive_end = _estimate_arrivals(graph, schedule, first_time, span)
-    history_end = first_time + HISTORY_SECONDS
+    history_end = max(first_time + HISTORY_SECONDS, last_time - _MAX_REPLAY_SECONDS)
     latest_end = last_time - min(DAY_SECONDS, span / 4)
     if history_end > latest_end:
         history_end = archive_end if latest_end <= archive_end < last_time else latest_end

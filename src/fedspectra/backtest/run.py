@@ -125,7 +125,8 @@ def run_backtest(
                     for f in FAULTS
                     if f in fault_names
                 }
-            for count, _ in enumerate(as_completed(futures), 1):
+            for count, future in enumerate(as_completed(futures), 1):
+                future.result()  # The first error cancels the other trials.
                 report_progress("Injecting faults", count, len(futures))
         finally:
             pool.shutdown(cancel_futures=True)

@@ -1,6 +1,8 @@
 """Injects faults into a replay, from a checkpoint on. Each trial runs in a worker process."""
 
+import multiprocessing
 import os
+import threading
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -61,6 +63,14 @@ def start_worker() -> None:
     """Prepare this process for trials, which leave the cores to the replay of the real rows."""
     set_thread_count(1)
     os.nice(10)
+    threading.Thread(target=_exit_with_parent, daemon=True).start()
+
+
+def _exit_with_parent() -> None:
+    """A pool's workers would otherwise outlive a killed parent."""
+    if parent := multiprocessing.parent_process():
+        parent.join()
+        os._exit(1)
 
 
 def run_trials(checkpoint: Path, name: str, stops: Int64Array, started_at: int) -> list[Trial]:

@@ -1,6 +1,7 @@
 """`backtest`: what the detector would have found in a bank's files, and what it would miss."""
 
 import textwrap
+from concurrent.futures import BrokenExecutor
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -11,7 +12,7 @@ from fedspectra.cli.bank import ConfigArgument, JsonOption
 from fedspectra.cli.incidents import format_incidents
 from fedspectra.cli.logs import LogFormat, configure_logging
 from fedspectra.cli.signals import unwind_on_signal
-from fedspectra.protocol.errors import ConfigurationError, InputError
+from fedspectra.protocol.errors import ConfigurationError, FedspectraError, InputError
 
 if TYPE_CHECKING:
     from fedspectra.backtest.run import Backtest
@@ -56,6 +57,11 @@ def backtest_bank(
 
         try:
             backtest, steps = run_backtest(settings, faults or [*FAULTS], report_progress)
+        except BrokenExecutor as error:
+            raise FedspectraError(
+                "A trial process was killed, probably for lack of memory. NUMBA_NUM_THREADS=1 "
+                "runs one at a time."
+            ) from error
         except InputError as error:
             raise InputError(append_toml_lines(str(error))) from error
     print(msgspec.json.encode(backtest).decode() if as_json else _format_backtest(backtest, output))
