@@ -42,6 +42,11 @@ Two of the three were predicted after exactly a day, as for an archive that is r
 Not built: simulated counterparties, so the results are a lower bound for a bank that maps its bank codes; faults of labels and
 features; a measured gain for each piece of advice, which comes from a table of faults and missing columns.
 
+## A bug that a trial found
+With control totals and an export every 2 hours, a drop of 25% was missed for 12 hours. The checker waits while late rows could fill
+a gap, and it measured lateness from the end of the rows' own part, so most of each long export counted as a draining backlog. It
+now measures from the previous delivery, and that test bank is caught at 2% or less.
+
 ## Refused files
 | Option | Result |
 |---|---|

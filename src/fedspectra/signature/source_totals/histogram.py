@@ -40,8 +40,8 @@ class RowHistogram:
     def update_parts(self, graph: Graph, allowed_lateness: float) -> float | None:
         """Count the new parts of `graph`, and remove those that it no longer has.
 
-        Return the number of appended rows that are `allowed_lateness` older than `data_time`, or
-        None if there is no new row.
+        Return the number of appended rows that are `allowed_lateness` older than the previous
+        delivery's `data_time`, or None if there is no new row.
         """
         parts, occurrences, known = {}, Counter[str](), self._part_numbers
         for part in graph.transfer_parts:
@@ -56,13 +56,14 @@ class RowHistogram:
         first_number = max(known.values(), default=0) + 1
         new_keys = dict(enumerate((key for key in parts if key not in known), first_number))
         new_parts = {number: parts[key] for number, key in new_keys.items()}
+        earlier_time = self.data_time
         added = self._count_parts(graph, new_parts, is_append)
         numbers = known | {key: number for number, key in new_keys.items()}
         self._part_numbers = {key: numbers[key] for key in parts}
         self._cells = np.concatenate([cells, added]) if len(added) else cells
         if not len(added):
             return None
-        is_late = added["time"] + self.resolution + allowed_lateness <= self.data_time
+        is_late = added["time"] + self.resolution + allowed_lateness <= earlier_time
         return float(added["count"][is_late].sum()) if is_append else 0.0
 
     def sum_periods(self, starts: Float64Array, ends: Float64Array) -> Float64Array:
