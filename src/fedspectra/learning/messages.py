@@ -77,18 +77,19 @@ class MessageTable:
     def keeps_messages(self) -> bool:
         return len(self._messages) > 0
 
-    def has_room_for_successor(self) -> bool:
-        """Return whether another table fits beside this one after `free_partner_records`."""
-        graph, word_count = self._builder.graph, 2 * (self._messages.shape[1] + 1)
-        byte_count = _WORD_SIZE * (word_count + PARTNER_WORD_COUNT) * graph.node_count
-        return self.keeps_messages and graph.has_spare_memory(byte_count)
-
-    def free_partner_records(self) -> None:
-        """Free half of the table's memory. Encoding then takes longer, with the same result."""
-        self._partner_records, self._builder = (
-            self._partner_records[:0].copy(),
-            self.predictor.builder,
+    def has_room_for_successor(self, partner_table_count: int = 1) -> bool:
+        """Return whether two tables fit, if `partner_table_count` of them have partner records."""
+        word_count = 2 * (self._messages.shape[1] + 1) + partner_table_count * PARTNER_WORD_COUNT
+        graph = self._builder.graph
+        return self.keeps_messages and graph.has_spare_memory(
+            _WORD_SIZE * word_count * graph.node_count
         )
+
+    def make_room_for_successor(self) -> None:
+        """Free the partner records if another table needs their memory. That slows encoding."""
+        if not self.has_room_for_successor(partner_table_count=2):
+            self._partner_records = self._partner_records[:0].copy()
+            self._builder = self.predictor.builder
 
     def advance_graph(self, predictor: Predictor, changed_nodes: UInt32Array) -> bool:
         """Continue with `predictor`, or return False if its graph needs a new table.

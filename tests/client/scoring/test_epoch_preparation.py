@@ -35,7 +35,17 @@ def check_final_scores(bank):
     assert set(versions) == {bank.model_version.version}
 
 
-def test_each_part_has_the_exact_scores_of_its_version_throughout_the_change(bank):
+def limit_memory(bank, monkeypatch, spare_bytes_per_node):
+    graph = bank.graphs.current.graph
+    limit = graph.storage.byte_count + 110 * ACCOUNT_COUNT + spare_bytes_per_node * graph.node_count
+    monkeypatch.setattr(memory_limit, "read_memory_limit", lambda: limit)
+
+
+@pytest.mark.parametrize("spare_bytes_per_node", [230, 1000])
+def test_each_part_has_the_exact_scores_of_its_version_throughout_the_change(
+    bank, monkeypatch, spare_bytes_per_node
+):
+    limit_memory(bank, monkeypatch, spare_bytes_per_node)
     versions, seen = {1: change_version(bank), 2: bank.model_version}, []
     for index in range(10):
         bank.model_version = versions[2]
@@ -114,9 +124,7 @@ def test_preparation_gives_way_to_a_change_that_ends_the_present_epoch(bank, cau
 
 
 def test_bank_without_memory_for_two_tables_changes_its_epoch_at_once(bank, monkeypatch):
-    graph = bank.graphs.current.graph
-    limit = graph.storage.byte_count + 110 * graph.account_count + 150 * graph.node_count
-    monkeypatch.setattr(memory_limit, "read_memory_limit", lambda: limit)
+    limit_memory(bank, monkeypatch, 150)
     change_version(bank)
 
     assert set(pl.concat(bank.publish_once())["model_version"]) == {2}

@@ -81,7 +81,7 @@ class IncrementalScorer:
         """Take one step toward `next_epoch`. The last step makes it `epoch`."""
         assert self.next_epoch is not None
         if self._next_table is None:
-            self._table.free_partner_records()
+            self._table.make_room_for_successor()
             self._next_table = self._create_table(self.next_epoch)
         elif self._next_table.fill_messages(is_interrupted):
             self.epoch, self._table = self.next_epoch, self._next_table
