@@ -51,6 +51,7 @@ later one replaced. [Targets](targets.md) has each target beside its measurement
 - [Reading users' files](input-files.md)
 - [Kept messages, and scores over HTTP](kept-messages.md)
 - [Fused kernels](fused-kernels.md)
+- [A part in a second](part-latency.md)
 - [Stale kernels in Numba's cache](kernel-cache.md)
 - [Learning from late labels](late-labels.md)
 - [Live scores](live-scores.md)

@@ -1,0 +1,65 @@
+# A part in a second
+
+## Problem
+
+At 40M accounts a part took 3.4 s in the median and 17 s at most, and a pass 323 s. At their rates at 4M, the kernels need 0.2 s for a part and 31 s for a pass
+on 8 Xeon cores, so the rest was the schedule. **The median part is now at its target or 10% above, and a correction meets its own. The pass
+and the peak part miss theirs, and 16 GiB is not built.** [The manual](../docs/bank-performance.md#live-scores) has the figures.
+
+## Two suspected wrong answers
+
+- **1.4% from `predict` after a repair** is the stated staleness of kept messages. At 4M accounts, after a repair of 225,000 rows, the affected
+  accounts differed by 0.01% in the median, 0.2% at the 99th percentile and 1.1% at most, and by 0 once the messages were refreshed.
+- **A part that was not served 13 s after a restart** did not recur. In seven kills 0 to 0.9 s after a delivery, it was served after 5.4 to 7.2 s,
+  of which about 5 s are imports. A kernel that had to be compiled would explain 13 s.
+
+## Changes
+
+Most stages were timed on a busy machine, so only large differences mean anything.
+
+| Change | Its own gain |
+|---|---|
+| The ingest waits up to 1 s while the part is scored, before its examples and signatures | Their 0.45 s at 40M leave the path. So does the competition for the kernel pool, whose workers the signature had occupied |
+| A pass yields after a batch of 4,096 accounts, unless it has waited 5 s | The wait of 0.9 to 1.3 s fell to under 0.1 s |
+| A graph inherits the degrees, the node table and the labels | Advancing the scorer takes 0.02 to 0.04 s at 40M. `serve` follows an append without any pass over the nodes' keys |
+| The overlay index is updated by positions, without reading the rows of hubs | Not isolated: a repair's extension went from 0.25 to 0.21 s |
+| Changed nodes of an append come from its rows, without checksums | 0.05 to 0.01 s |
+| The record cache held four snapshots, and each ingest read all five or more | 25 ms per snapshot at 8,000 parts |
+| The watcher compares inodes, and a correction is scored before its signature | Up to 5 s of polling; then 6.3 to 2.2 s |
+| An account update without a new label shares the resolved labels | Its scoring step went from 55 to 25 ms at 4M. Its signature, 0.5 s on one core, still grows with the graph, as does a new label or account |
+| Batches of a pass run in parallel, each on one thread | Not isolated. There is no barrier within a file |
+| Prefetches into L2, and one lookup of the index ranges | A random read 15.7 to 11 ns; sampling about 10% |
+| Sparse segments are searched in lockstep | About 150 ns per node and segment before; the new search alone takes 7 to 17 |
+| Tiles of 16 columns without AVX-512 | The three layers 1.38 to 0.79 microseconds per node under AVX2 |
+| Vectors of 16 lanes for segments of up to 16 transfers | The statistics 1.34 to 1.13 under AVX2, 0.63 to 0.53 under AVX-512 |
+
+The sample and the inputs are unchanged, except for the order of a sum, so the AUPRC was not measured again.
+
+## A new epoch
+
+Without messages a part encodes 2M partners, which took 3 to 7 s at 40M.
+
+| Design | At 40M, with a version every 60 s |
+|---|---|
+| Fill the table lazily, at once (last at 49e9490a) | Not run at 40M. At 4M the part after a version took 1.1 to 2.3 s, against 0.5 s |
+| Prepare a second table in ascending order, but apply a version at once if it comes too soon (42a4e755) | A pass 212 and 223 s; parts 2.3 and 1.9 s in the median, 7.1 s at most |
+| **Prepare, and let a version wait for the running pass** | A pass 92 and 89 s; parts 1.0 and 1.1 s, 2.2 s at most |
+
+The last row also has the AVX2 changes. In the second, every other version discarded the messages, so the fallback that was meant to
+guarantee progress took most of the time. The price is a second table, and versions that are skipped.
+
+## Roofline of the pass
+
+A node is sampled twice, with 73 random reads each, encoded twice with 17, and scored with 34: about 9 billion reads, or 18 s at the measured 500 million
+a second. A Xeon core under AVX2 computes about 5 microseconds per node, or 26 s on eight. Measured on Zen 3: 30 s to prepare, 56 s to score,
+and 3 s to select and write. I had predicted 40 s from the Xeon, not knowing that the large machine lacks AVX-512.
+
+Not built, each estimated at 15 to 20% of a pass: storing the accounts' states during the preparation (4.2 GB), and scoring in ascending order before
+publishing by shard. Node-major storage would remove most random reads and is what 16 GiB needs, but training, repair and the signatures read by row too.
+
+## Wrong guesses
+
+- Reusing a table's memory for the next epoch gained nothing, and neither did keeping freed memory in `malloc`.
+- L2 prefetches of partner records and messages seemed to make encoding and scoring slower, in two noisy runs.
+- A scalar branch-free search was turned into AVX-512 gathers, and took 44 ns against 11 ns under AVX2.
+- A stride of 1,024 nodes overstated the cost of the shard order by half, probably through cache conflicts. It costs about 20%.
