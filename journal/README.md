@@ -11,6 +11,8 @@ later one replaced. [Targets](targets.md) has each target beside its measurement
 - [Fitting the detector's margins](detector-margins.md)
 - [How signatures become flags](detector.md)
 - [Generator and injector: realistic, and not easy](generator.md)
+- [Faulty feature columns](feature-columns.md)
+- [Faulty updates](faulty-updates.md)
 - [The held-out generator](held-out-generator.md)
 - [A held-out stream generator](held-out-stream.md)
 - [Cost of the fixes to incidents and reconciliation](incident-fixes.md)
@@ -55,6 +57,7 @@ later one replaced. [Targets](targets.md) has each target beside its measurement
 - [Stale kernels in Numba's cache](kernel-cache.md)
 - [Learning from late labels](late-labels.md)
 - [Live scores](live-scores.md)
+- [Changing the model of a running consortium](model-change.md)
 - [The default network and its inputs](model-architecture.md)
 - [Model quality at 6a1ceb8](model-quality.md)
 - [Local training and the server optimizer](model-training.md)
