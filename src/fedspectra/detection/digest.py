@@ -8,7 +8,6 @@ import msgspec
 from fedspectra.detection.accounts import ACCOUNT_TESTS
 from fedspectra.detection.parameters import PARAMETERS
 from fedspectra.detection.statistics import STATISTICS
-from fedspectra.detection.stream_parameters import STREAM_PARAMETERS
 from fedspectra.detection.window.hypotheses import HYPOTHESES
 from fedspectra.protocol.base import Digest, compute_digest
 
@@ -26,9 +25,7 @@ def compute_parameters_digest() -> Digest:
         }
         for test in tests
     ]
-    return compute_digest(
-        msgspec.json.encode([PARAMETERS, STREAM_PARAMETERS, declarations], order="deterministic")
-    )
+    return compute_digest(msgspec.json.encode([PARAMETERS, declarations], order="deterministic"))
 
 
 PARAMETERS_DIGEST = compute_parameters_digest()

@@ -1,6 +1,8 @@
-"""The tuned numbers of the decision rules. Those of each test are in its own declaration."""
+"""The detector's tuned numbers. Those of each test are in its own declaration."""
 
 import msgspec
+
+from fedspectra.detection.stream_parameters import STREAM_PARAMETERS, StreamParameters
 
 
 class WindowMargins(msgspec.Struct, frozen=True, kw_only=True):
@@ -41,6 +43,8 @@ class UpdateLimits(msgspec.Struct, frozen=True, kw_only=True):
 
 class Parameters(msgspec.Struct, frozen=True, kw_only=True):
     """A level is a test's evidence over the amount that raises an alarm. Times are in seconds."""
+
+    stream: StreamParameters = STREAM_PARAMETERS
 
     max_level: float = 4.0
     """The level at which a total stops growing. A supporting one stops at 1."""

@@ -364,17 +364,6 @@ class StreamStore:
             return StreamLog()
 
 
-def _compute_late_end(monitor: StreamMonitor) -> float:
-    """Return the time before which a row of the next delivery is too late for its slot."""
-    return monitor.state.clock.time - (LATE_SECONDS if monitor.state.arrivals else DAY_SECONDS)
-
-
-def _compute_refill_end(monitor: StreamMonitor) -> float:
-    """Return `_compute_late_end`, or the start of the last export, which may have further files."""
-    arrivals = monitor.state.arrivals
-    return min(_compute_late_end(monitor), arrivals.last_start if arrivals else np.inf)
-
-
 def _predict_incidents(log: StreamLog) -> Sequence[Incident]:
     """Return the incidents of `log` as the monitor must treat them before its next delivery."""
     incidents: Sequence[Incident] = log.incidents
