@@ -50,7 +50,7 @@ async def test_failed_ingest_leaves_the_bank_training_on_its_snapshot(
         first = await run_round(files.create_version(0))
         files.accounts.drop("account_id").write_parquet(files.source.accounts)
         second = await run_round(files.create_version(1, counted=first))
-        assert second.report == first.report
+        assert second.report == replace(first.report, set_aside_tables=("accounts",))
 
     await run_rounds(script)
 
