@@ -167,3 +167,22 @@ points, and the detector now flags one of the ten clients (two other seeds).
 - With static labels, the validation AUPRC is 0.68 against a true 0.67 over 24 seeds; one run is off by 0.12.
 - Three replicas and six client processes, which are killed after every snapshot and lose their graph stores
   once, reach 0.52 where the same three seeds give 0.53 in one process.
+
+## Results on release 0.2
+The manual had these tables. Except in the first row, they have the simulation of phantoms of commit 02a6057.
+
+| Method | AUPRC |
+|---|---|
+| **fedspectra,** also without labels 0 or `labelled_at` | 0.56 (0.40–0.67) |
+| On its first snapshot | 0.51 (0.37–0.63) |
+| One bank with the uncut graph | 0.56 (0.41–0.67) |
+| Pooled boosted trees | 0.41 (0.27–0.61) |
+| At 0.1% fraud: fedspectra; trees | 0.29 (0.15–0.51); 0.06 (0.05–0.08) |
+
+| Measure | Result |
+|---|---|
+| Rounds until other banks of 40 recall 50% of a pattern from the 10 smallest | 8, 12, and three times over 40 (pooled: 33 or more) |
+| The same from the 3 largest | 8, 19, and three times over 40 (pooled: 6–15) |
+| Recall of a pattern 288 rounds after it expired | 90% of its peak (84–99%) |
+| Predicted over actual fraud after 1,000 rounds | 0.91 (0.77–1.04) |
+| Change of the top 1% of scores per version | 1.2% (0.7–1.8%) |
