@@ -14,12 +14,14 @@ from tests.support.webhooks import run_receiver
 
 async def test_outage_keeps_its_id_while_the_replica_follows_the_head():
     peer = SimpleNamespace(name="peer", version=0, is_healthy=False)
-    status = SimpleNamespace(round=SimpleNamespace(elapsed_seconds=0), replicas=[peer])
+    status = SimpleNamespace(
+        round=SimpleNamespace(elapsed_seconds=0), replicas=[peer], list_active_clients=list
+    )
     policy = SimpleNamespace(rounds=SimpleNamespace(round_deadline=1))
     replica = SimpleNamespace(
         config=SimpleNamespace(name="sender", describe_exclusion=lambda: None),
         health=SimpleNamespace(has_majority=True, rank_replicas=lambda: ["sender"]),
-        chain=SimpleNamespace(latest=SimpleNamespace(policy=policy)),
+        chain=SimpleNamespace(latest=SimpleNamespace(policy=policy), versions=[]),
         is_ready=True,
         get_status=lambda: status,
     )
