@@ -32,11 +32,13 @@ The model demotes any voter at any time, also a running one. Four reverted fixes
 
 No violation: 3 replicas with a demotion, a crash and a rollback (100,417 states), with two demotions and a rollback (42,543), and with an addition and a rollback (42,848);
 5 replicas with a demotion and a rollback (30,179). A demotion, an addition and an empty disk did not complete in 5 minutes.
+A demotion of one of 3, before or after each of the 8 kinds of fault, had no violation either. The tests on real processes also passed once on etcd 3.5.30,
+without the rolling restarts and the power cut, which were not run there.
 
 ## Gaps
 
 The longest interval without a version, on one busy machine with rounds of 0.5 s. The second fault came 90 s after the first, and a reboot kept its replica down for 3 s.
-Before, each of these halted.
+A restart before the demotion still halts.
 
 | The silent replicas | Event | 3 replicas | 5, two silent |
 |---|---|---|---|
