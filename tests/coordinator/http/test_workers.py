@@ -149,3 +149,20 @@ async def test_round_through_workers_refuses_bad_updates_and_sums_the_others(
         await cluster.revoke("a")
         with pytest.raises(RejectedError, match="revoked"):
             await cluster.submit("a", 1)
+
+
+async def test_idle_worker_is_kept_and_a_paused_one_is_replaced(tmp_path, monkeypatch):
+    monkeypatch.setattr(worker_pool, "_RESTART_DELAY", 0.01)
+    async with serve_with_worker(tmp_path) as connect:
+        await connect()
+        [worker] = list_workers()
+        monkeypatch.setattr(worker_pool, "_MAX_MISSED_PING_COUNT", 4)
+        await asyncio.sleep(6 * worker_pool._PING_INTERVAL)
+        assert list_workers() == [worker]
+        worker.suspend()
+        await wait_until(lambda: not worker.is_running())
+        monkeypatch.setattr(worker_pool, "_MAX_MISSED_PING_COUNT", 3600)
+        reader, writer = await connect()
+        writer.write(LAST_REQUEST)
+        assert b"200 OK" in await reader.read()
+        assert len(list_workers()) == 1

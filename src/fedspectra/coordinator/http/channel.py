@@ -32,6 +32,8 @@ class Kind(IntEnum):
     """Replica: an `HTTPStatus`."""
     RESPONSE = 6
     """Replica: a `Response`."""
+    PING = 7
+    """Replica: None, for no request. The worker returns it."""
 
 
 ChannelMessage = tuple[Kind, int, Any]
@@ -47,6 +49,7 @@ class Channel:
     def __init__(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         self._reader, self._writer = reader, writer
         self._unsent: list[ChannelMessage] = []
+        self.received_frame_count = 0
 
     @classmethod
     async def connect(cls, end: socket.socket) -> "Channel":
@@ -69,6 +72,7 @@ class Channel:
                 frame = await self._reader.readexactly(*_LENGTH_PREFIX.unpack(prefix))
             except (EOFError, OSError):
                 return
+            self.received_frame_count += 1
             messages = pickle.loads(frame)[::-1]
             del frame  # An idle channel must not keep a large body in memory.
             while messages:

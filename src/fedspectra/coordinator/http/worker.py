@@ -72,7 +72,9 @@ class _Forwarder(logging.handlers.QueueHandler):
     async def run(self) -> None:
         """Return once the replica has ended."""
         async for kind, request_id, payload in self._channel.receive_messages():
-            if request_id in self._requests:
+            if kind is Kind.PING:
+                self._channel.send_message(kind, request_id)
+            elif request_id in self._requests:
                 self._apply_message(kind, request_id, payload)
 
     def _apply_message(self, kind: Kind, request_id: int, payload: Any) -> None:

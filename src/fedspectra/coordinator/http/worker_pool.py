@@ -41,6 +41,9 @@ _BANKS_PER_HANDSHAKE = 2
 """Estimates the number of banks from the waiting handshakes, until the replica has read it."""
 _SIZE_CHECK_INTERVAL = 0.2
 _RESTART_DELAY = 5.0
+_PING_INTERVAL = 0.5
+_MAX_MISSED_PING_COUNT = 30
+"""Counted in pings, not seconds, so that a pause of the whole replica ends no worker."""
 _SEND_TIMEOUT = 5.0
 _SEND_RETRY_DELAY = 0.1
 
@@ -124,8 +127,21 @@ class WorkerPool:
             channel = stack.enter_context(contextlib.closing(await Channel.connect(end.dup())))
             self._inboxes.append(inbox)
             stack.callback(self._inboxes.remove, inbox)
+            stack.callback(asyncio.create_task(_close_when_silent(channel)).cancel)
             await _answer_requests(channel, self._handle_request)
         return process.returncode
+
+
+async def _close_when_silent(channel: Channel) -> None:
+    """Close `channel` once its worker hangs, which then replaces that worker."""
+    missed_count = 0
+    while missed_count < _MAX_MISSED_PING_COUNT:
+        frame_count = channel.received_frame_count
+        channel.send_message(Kind.PING, -1)
+        await asyncio.sleep(_PING_INTERVAL)
+        missed_count = missed_count + 1 if channel.received_frame_count == frame_count else 0
+    logger.warning("an HTTP worker has not answered %d pings", missed_count)
+    channel.close()
 
 
 class _WorkerConnection:
