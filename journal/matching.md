@@ -7,8 +7,8 @@ had 12 false alarms per 400 bank-days, mostly from batch clearing, and quadratic
 
 ## Decision
 Each bank matches its peers' hashes itself (`fedspectra.matching`, docs/matching.md). That runs
-**beside** the coordinators' reconciliation, and does not replace it: counts through the same matcher lost
-clearly, and full windows have no order of arrival. A bank without `matching = true` sends nothing to the mailbox.
+**beside** the comparison of counts, and does not replace it: counts through the same matcher lost
+clearly, and full windows have no order of arrival. A bank without `matching = true` sends no hash.
 
 ## Results on unused seeds
 Each cell is without matching; with it; matching alone. "Without" removes its scores from the same updates. The shares of rounds
@@ -123,11 +123,51 @@ Misses that remain, by group: losses that span the history; losses of credits al
 or during postings; test traffic with few counterparties; stalled jobs. The present matcher also takes an hourly feed's daytime exports
 for bulk postings, which delays their evidence; the patch compares with the previous export.
 
+## Faults in the history, and a narrower null
+A replay fed the real `Matcher` with cached hashes of 20 to 27 tuning consortia, without envelopes. "United" adds the flags that the other statistics
+of 71295b31 gave without matching, so it ignores their interplay. Each cell is caught, in time and faulty rounds.
+
+| Step (cumulative) | Alone | United | False alarms; bank-days |
+|---|---|---|---|
+| 71295b31 | | 83.7; 65.6; 70.2 of 227 | |
+| A second exchange in each round; reversals cancel; four days of baseline; backlogs told from collisions | 51.1; 29.4; 46.0 of 354 | +1.6; +1.6; +3.2 of 61 | 2; 2,377 |
+| The test of the history; narrower tolerances for debits and bulk rows | 60.2; 37.2; 50.7 of 269 | +2.7; +4.7; +3.2 of 147 | 2; 1,394 |
+| Revised collisions; the watermark of the same slot; a slot's share of batch credits; level 10 | 61.3; 43.1; 51.8 of 269 | 85.9; 70.0; 73.7 of 227 | 12; 1,394 |
+| Late shares per pair; the newest slots must be widespread; own debits are no evidence | 60.6; 42.0; 51.1 of 269 | 85.9; 70.0; 73.5 of 227 | 2; 1,394 |
+
+The steps bundle changes, and the differences are against 71295b31 on the faults whose baseline had been run by then. Single changes, on the last step or next to it:
+
+| Change | Result |
+|---|---|
+| Alarm level 9; 10; **11**; 12.5 (266 faults united, 2,377 bank-days) | In time 71.4; 70.7; 70.7; 69.2%. False alarms 8; 2; 2; 2. The same faults are caught |
+| A slot's limit 3.5 in place of 3 | In time +0.7 points, 6 false alarms |
+| Recovery level 3.5; 5; **8** | Faulty rounds 72.4; 74.6; 75.7%. Flagged between faults 1.4; 1.7; 2.6% |
+| Recovery after 9 slots in place of 6, for faults that pause for half an hour | Not measured by itself |
+| Late shares per pair | Mixed rails: 8 false alarms to 0. A peer's mean is too low for a counterparty that exports sooner than the others |
+| Without the three allowances for the peers' credits, and without own debits | Faulty rounds +0.8 points, 10 more false alarms, all of missing rows. The allowances stay |
+| The test of the history alone | 21 of 47 such faults, at none of 1,702 healthy banks. With 8 to 12 random counterparties per bank, 6 of 5,944 |
+
+No generator was left out of the design: each rule came from a miss or a false alarm of one of them. Only the alarm level was chosen that way: as the
+lowest with at most 0.5 false alarms per 400 bank-days on the other generators, it is 10 or, without the clearing network, none (1 false alarm in 703 bank-days
+at 10 and above gives 0.57). So unseen generators remain a risk, and the level is 11.
+
+What failed, and wrong guesses:
+- **The key of three digits, again.** Without a tolerance of its own, mixed rails went from 23 to 33 of 69 alone, with 31 false alarms in 170 bank-days. Four
+  thousand values gave 36 and 26. With a tolerance of 8% it had none, and caught nothing more united. Debits in flight fill so few values.
+- **Hashes of 16 bits collide too.** After a large loss, many new rows matched old unmatched ones before their own counterpart came, so the
+  flag never ended. The counterpart now revises such a match. Colliding rows had also passed for a backlog, so a fault excused itself.
+- **Removing a reversal from the pending rows** took colliding rows with it, and flagged 7 healthy banks after a vendor's fix. Both rows now stay matchable.
+- **Evidence of the same slot flagged healthy banks** at the onset of a vendor's defect, before the peers had reported it. Hence the test for spread.
+- **Debits in flight and a fee on credits look like a fault in both directions.** That flagged about 30 healthy banks, until each direction had to rise by itself.
+- **A merged bank** has unmatched rows with the half of its peers whose directory is outdated. Peers that agree now refute a lasting fault.
+- A kernel wrote one byte beyond an array, which only a consortium of ten times the volume revealed. `NUMBA_BOUNDSCHECK=1` found it at once.
+
+No oracle on the truth of the generators was run, so it is unknown how many misses are observable. The 32 of 227, by their description: 5 feeds that stop, which look
+like an outage; 5 wrong accounts at the right bank, which a reference hides; 5 at banks without a common key; 11 others of at most 2%; and 6 more.
+
 ## Open
-- Counts per period through the mailbox were not built, so the coordinators still keep totals and pair state.
-- Each handshake or renewal scans the 7-day history twice, and a bank with thousands of peers has one in most rounds.
-  Renewals should be batched, and a peer's new sessions limited.
-- Matching was not run at 10,000 banks or on banks of a million accounts, and at 400 only around one hub. The mailbox was not
-  measured under load, and the fault suite and its traffic checker run without matching.
-- `disagreements` and repair do not use the unmatched rows yet.
-- Faults that span the history become the baseline.
+- Young bulk rows are no evidence, so a fault that begins in a posting is flagged up to 8 slots later. Learning each pair's share of credits that
+  precede their debits needs exact timestamps in the history.
+- A partial loss of credits alone needs a baseline of debits in flight from the stream. That of the history is near 1 with coarse timestamps.
+- A peer's new sessions are not limited. Renewals are aligned to 3 hours, which was not timed.
+- Matching was not run at 10,000 banks, and at 400 only around one hub. `disagreements` does not use the unmatched rows.

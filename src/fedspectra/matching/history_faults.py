@@ -11,6 +11,8 @@ from fedspectra.matching.parameters import Parameters
 
 _REFERENCE_SHARE, _MIN_REFERENCE_COUNT = 0.3, 3
 _MIN_PEER_COUNT, _MIN_LASTING_PEER_COUNT = 5, 8
+_FULL_PEER_COUNT = 24
+"""Among fewer peers, even the best may lack some rows, so lasting extra rows need a higher rate."""
 _MAX_PAIR_ROWS = 7000
 """A pair with more rows in the history has no greater weight."""
 _MIN_DAY_ROWS = 5
@@ -60,6 +62,8 @@ def _search_pairs(
         return np.asarray(roots.clip(0) ** 2 / rows[selected].sum(axis=0))
 
     lasting_rate, latest = parameters.lasting_rates[holder], bound_shares(slice(1), 2)
+    if holder == OWN:
+        lasting_rate *= max(_FULL_PEER_COUNT / len(pairs), 1) ** 2
     if not is_accepted and len(pairs) >= _MIN_LASTING_PEER_COUNT and len(days) > _MIN_EARLIER_DAYS:
         medians = np.median(shares, axis=0)
         lowest = np.minimum(bound_shares(slice(1, None), -deviation), medians)
