@@ -1,7 +1,6 @@
 """The API: its routes, and the checks that precede every handler."""
 
 import asyncio
-import functools
 from collections import defaultdict
 from collections.abc import Mapping
 
@@ -176,7 +175,6 @@ def _find_handler(request: Request) -> Handler:
     return route.handler
 
 
-@functools.lru_cache(maxsize=64)
 def _match_route(method: str, path: str) -> tuple[Route, Mapping[str, str]]:
     route_method = "GET" if method == "HEAD" else method
     for route in _ROUTES:

@@ -182,20 +182,17 @@ class Acceptor:
 
     async def _record_note(self, note: StaleRejection | Deferral) -> None:
         """Try to add `note` to the open round, in one transaction with all concurrent ones."""
-        self._unwritten_notes[key := (type(note), note.client_id)] = note
-        try:
-            await self._write_notes()
-        finally:
-            self._unwritten_notes.pop(key, None)
+        self._unwritten_notes[type(note), note.client_id] = note
+        await self._write_notes()
 
     async def _append_notes(self) -> None:
+        # The sender of a later note waits for the next call, and must find its note after that.
+        notes, self._unwritten_notes = tuple(self._unwritten_notes.values()), {}
         await asyncio.sleep(self._next_notes_at - time.monotonic())
         basis = await self._get_open_view()
-        notes, self._unwritten_notes = tuple(self._unwritten_notes.values()), {}
         self._next_notes_at = time.monotonic() + _INTERVAL_PER_RECORD * self._metadata.record_count
         try:
-            if notes:
-                await self._metadata.append_record(basis, Notes(notes))
+            await self._metadata.append_record(basis, Notes(notes))
         except UnavailableError:  # The replica is unready, which ends the waiting requests.
             await asyncio.sleep(_DEFERRAL_POLL_INTERVAL)
 
