@@ -30,6 +30,7 @@ version twice a second: 40 MB at 10,000 banks.
   isolated from the second connections below, but the niceness had no measured benefit, and was removed.
 - A field that could not be pickled was added to `Identity` later, and every request hung without a log line.
   Such a failure now ends the worker, with a traceback.
+- A paused worker was never replaced, and its replica still looked ready. The replica now pings each one.
 
 ## Each change
 
@@ -47,7 +48,7 @@ version twice a second: 40 MB at 10,000 banks.
 | An untrained upload polls on a second connection after three timeouts, not 2 s | Otherwise a handshake per unlabelled bank and round. Found by reading |
 | The averager downloads without entries | Each missed version cost the replica a pass over its manifest, about 0.2 s. Found by reading |
 | Scrubbing is bounded in bytes | It was a tenth of a replica's samples at 1,500 banks |
-| Routes and the User-Agent are matched once | 52 to 41 microseconds for a mailbox request, 90 to 98 for a download: noise |
+| The User-Agent is matched once, and routes were cached | 52 to 41 microseconds for a mailbox request, 90 to 98 for a download: noise. The cache was removed again |
 
 ## Stragglers in a paced round
 
@@ -74,8 +75,41 @@ Seeds 1 and 2 gave +0.007 and -0.007 at 30 rounds. At 100 rounds the tail's own 
 wrong: all norms were 0.65 to 1.55. Unlabelled banks shorten the step, which costs a few rounds and little quality, so
 the weights did not change. The quorum counts accounts, which the tail does not move.
 
+## Results
+
+`--banks 10000 --quick`, with two measured rounds per run. The starting figures had other traffic and a loaded machine, and
+the two versions were not timed alternately.
+
+| Run | Rounds, s | Failover, s more | Restart, s | GiB | CPU-seconds per round |
+|---|---|---|---|---|---|
+| Target | 5 | 10 | 45 | 6 | |
+| Still with a pause of 0.1 T for stragglers | 9.5, 8.0 | 1.2 | 30 | 3.7 | 73 |
+| Final | 8.9, 6.7 | 1.4 | 29 | 3.8 | 72 |
+| Final | 8.0, 7.7 | 2.0 | 33 | 3.7 | 69 |
+| Final, without the mailbox | 8.1, 6.2 | | | 3.7 | 61 |
+
+Of a round of 6.7 s, the uploads take 4.1 s, the seal to the first download 1.6 s, and the downloads 1.0 s, in which the load
+generator is saturated. In the first round of each run etcd used about twice the CPU, probably for the periodic check of its
+state. The second version, whose reports have 24 intervals, took 12 to 17 s. etcd lost its leader in one of the three runs with
+faults; the run did not record whether that was at the kill.
+
+On the tests' relay at 50 Mbit/s (300 banks, loaded, alternately), a round took 5.7, 5.7 and 6.7 s before, and 5.7, 5.6 and 6.0 s after.
+Banks uploaded 300, 304 and 300 times before, and 321, 301 and 311 times after.
+
+## Left
+
+- **The round misses its target.** A replica's own loop spends about 1.2 ms per bank, on two to five requests, and its profile
+  is flat. Workers would have to write and replicate the segments, and forward mailbox requests themselves.
+- Beside Flower the speed-ups are 2.3 and 1.5, where the targets are 3 and 2.
+- Nothing was measured at 1 Gbit/s, or in three sites.
+- A bank still abandons a connection that waits for its handshake. A batch of handshakes grows with the previous iteration's
+  time, so by reading, handshakes above 12 ms keep it at its maximum.
+- An entry is bounded at 256 KiB, but 12,000 such entries were not run, and would exceed 6 GiB. The largest manifest had about 130 MB.
+
 ## What did not work
 
+- **Batched notes first looped.** A note that arrived during the pause before a write was written one call early, and a second
+  update of the same bank replaced it before its sender looked. A call now takes its notes before it waits.
 - **The sum in threads.** Groups of 8 updates in 4 threads took 0.2 s instead of 0.74 s without reading files. With the
   reads and checksums they took 1.1 to 2.4 s against 1.4 to 1.6 s (loaded): the GIL changes hands too often.
 - **float16 by shifting bits** takes 11 microseconds, but yields subnormal numbers, which a thread that flushes them loses.
