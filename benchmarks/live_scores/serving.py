@@ -21,7 +21,7 @@ from fedspectra.client.serving.state import ServingState, StateFollower
 from fedspectra.coordinator.consortium import allocate_local_addresses
 from fedspectra.learning.payments import PaymentPredictor
 
-_RATES = (1000, 5000, 10_000, 20_000)
+_RATES = (1000, 2500, 5000, 10_000)
 _TARGET_RATE = 5000
 _SECONDS_PER_RATE = 5
 _MAX_REQUEST_COUNT = 30_000
