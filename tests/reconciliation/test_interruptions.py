@@ -106,6 +106,19 @@ def test_day_that_a_bank_completes_too_early_is_counted_again():
     assert Rounds(network).run_steps(range(0, network.step_count, 12)).incidents == {}
 
 
+def test_credits_that_arrive_hours_after_their_timestamps_open_no_incident():
+    network = Network((1,) * 6, step_count=100)
+    true_counts, rounds = network.counts.copy(), Rounds(network)
+    network.scale_rows(1, 0.6, 0, direction=CREDIT)
+    network.counts[: START + 8] = true_counts[: START + 8]
+    network.counts[START - 8 : START, 1, CREDIT] = 0
+    rounds.run_steps([0])
+    for step in range(1, 100):
+        if step % 36 == 1:  # A batch of credits has the times at which their payers sent them.
+            network.counts[: START + step] = true_counts[: START + step]
+        assert not rounds.run_steps([step]).incidents
+
+
 def test_backlog_that_drains_after_midnight_opens_no_incident():
     network = DailyNetwork(1, row_count=300)
     true_counts, rounds = network.counts.copy(), Rounds(network)

@@ -140,7 +140,9 @@ class Reconciler:
         fault = self._judgement[0] if self._judgement and self._judgement[0].level >= 1 else None
         intervals[DAILY_SOURCE] = self._create_daily_interval(counts, days, cursors)
         self._is_suspected = False
-        if scored := self._slot_scorer.score_slots(publication, mirrors, incidents, days, fault):
+        if scored := self._slot_scorer.score_slots(
+            publication, mirrors, incidents, days, fault, self._marker.late_shares
+        ):
             end, scores = scored
             self._is_suspected = max(each.deviation for each in scores.values()) > SUSPECT_DEVIATION
             intervals[SLOT_SOURCE] = create_slot_interval(

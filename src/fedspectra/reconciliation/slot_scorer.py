@@ -55,10 +55,12 @@ class SlotScorer:
         incidents: IncidentSummary,
         days: DailyComparison,
         fault: DailyFault | None,
+        late_shares: FloatArray,
     ) -> tuple[int, dict[str, SlotScore]] | None:
         """Return the end of the slots that most references have too, and their statistics.
 
         Return None without a baseline. `fault` is the result of `days`, if its level is 1 or more.
+        `late_shares` is that of `SlotMarker`.
         """
         counts, slots = publication.counts, publication.counts.slots
         if slots is None:
@@ -101,7 +103,9 @@ class SlotScorer:
         recent = collect_slots(result, pairs.volumes, counts.late_share / 2.0**ages, fit.baseline)
         inherited = _find_inherited_effect(fit, incidents, days.sums)
         dispersion = days.limits.dispersion if days.limits else MAX_DAILY_DISPERSION
-        scores = score_counts(recent, fit.baseline, inherited, dispersion, incidents.is_flagged)
+        scores = score_counts(
+            recent, fit.baseline, inherited, dispersion, late_shares, incidents.is_flagged
+        )
         silent_rows = count_silent_rows(pairs, scaled, model)
         scores["missing_counterparties"] = score_silences(silent_rows, fit.baseline)
         self._scored = end, scores

@@ -25,6 +25,9 @@ ONE_SIDED_TOLERANCE = 0.6
 ONE_SIDED_POSTING_TOLERANCE = 1.0
 HOLIDAY_FACTOR = 4.0
 """A sponsored institution's transfers carry the bank's code, but do not fall with its volume."""
+ROUTINE_LATE_SHARE = 0.05
+LATE_TOLERANCE = 4.0
+"""Per share of late rows, which is far higher in some hours than on average."""
 FILE_EFFECT = 0.65
 ROUTINE_FALL = 1.5
 USUAL_AGES = slice(6, 24)
@@ -37,11 +40,13 @@ def score_counts(
     baseline: Baseline,
     inherited_effect: float,
     daily_dispersion: float,
+    late_shares: FloatArray,
     is_flagged: bool,
 ) -> dict[str, SlotScore]:
     """Return the statistics of missing, extra and misrouted rows.
 
-    `inherited_effect` is the effect over whole days that `baseline` treats as normal.
+    `inherited_effect` is the effect over whole days that `baseline` treats as normal. The baseline's
+    slots are complete, but `late_shares` [direction] of a recent one's rows are still to arrive.
     """
     postings, deficit, dispersions = (
         slots.posting_shares,
@@ -67,6 +72,8 @@ def score_counts(
         np.maximum(baseline.mismatches, dispersions / 2).max(), 1
     )
     one_sided -= baseline.routine_deficits + 2 * errors + HOLIDAY_FACTOR * deficit
+    lateness = (late_shares - ROUTINE_LATE_SHARE).clip(0)
+    one_sided -= LATE_TOLERANCE * lateness
     one_sided[_find_files(slots, FILE_EFFECT) & (not is_flagged)] = 0
     scatter_errors = np.sqrt(
         (
@@ -76,6 +83,7 @@ def score_counts(
         )
         ** 2
         + 4 * dispersions / (baseline.learned_sizes + 1)
+        + lateness.max() ** 2
     )
 
     counts = slots.variances, errors, measure_volume_changes(slots.volumes)
