@@ -106,12 +106,14 @@ def test_day_that_a_bank_completes_too_early_is_counted_again():
     assert Rounds(network).run_steps(range(0, network.step_count, 12)).incidents == {}
 
 
-def test_credits_that_arrive_hours_after_their_timestamps_open_no_incident():
+@pytest.mark.parametrize(
+    "first_late_step",
+    [-36, pytest.param(8, marks=pytest.mark.xfail(reason="no late row was seen yet", strict=True))],
+)
+def test_credits_that_arrive_hours_after_their_timestamps_open_no_incident(first_late_step):
     network = Network((1,) * 6, step_count=100)
     true_counts, rounds = network.counts.copy(), Rounds(network)
-    network.scale_rows(1, 0.6, 0, direction=CREDIT)
-    network.counts[: START + 8] = true_counts[: START + 8]
-    network.counts[START - 8 : START, 1, CREDIT] = 0
+    network.scale_rows(1, 0.6, first_late_step, direction=CREDIT)
     rounds.run_steps([0])
     for step in range(1, 100):
         if step % 36 == 1:  # A batch of credits has the times at which their payers sent them.

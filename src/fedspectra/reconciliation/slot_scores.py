@@ -45,8 +45,8 @@ def score_counts(
 ) -> dict[str, SlotScore]:
     """Return the statistics of missing, extra and misrouted rows.
 
-    `inherited_effect` is the effect over whole days that `baseline` treats as normal. The baseline's
-    slots are complete, but `late_shares` [direction] of a recent one's rows are still to arrive.
+    `inherited_effect` is the effect over whole days that `baseline` treats as normal.
+    Its slots are complete, but `late_shares` [direction] of a recent one's rows have not arrived.
     """
     postings, deficit, dispersions = (
         slots.posting_shares,
