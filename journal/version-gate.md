@@ -31,6 +31,22 @@ One reference fails because a version seldom wins on both, so it stays an early 
 On seeds 20 to 23, with the shared parameters smoothed: 2 of 3,600 held. In 3 of 40 branches a bank lost over half of its
 alerts; those had 3, 4 and 7. With 10 or more, the least share kept was 0.57.
 
+## Banks with few alerts
+
+A few alerts halve by chance, so that counts only if the version is *suspect*. The evidence for that is the published validation AUPRC of the whole
+consortium, which the wrong rate takes from 0.37 to between 0.02 and 0.3. Each row is `python -m benchmarks.model_safety gate --banks 5 --rounds 100 --seed N`,
+and its misses led to the next:
+
+| Rule | Seeds | Healthy versions held | Cases halved |
+|---|---|---|---|
+| As above, with the slower smoothing | 1 | 1 of 1,000 | 3 of 20 |
+| Suspect under 60% of the AUPRC of the references, and for 5 versions after other settings, since the AUPRC lags | 30 to 34 | 4 of 2,500 | 1 of 50 (22 to 10) |
+| A lower loss is then no excuse, and the reference for the volume can still rise | 40, 41 | 6 of 1,000 | 1 of 20 (3 to 0) |
+| **Also compared with the serving version** | 50, 52, 56; `late` 51, 54; `amlsim_fanin` 53 | 11 of 3,000, all with seed 51 | 0 of 60 |
+
+The last rule does not change seed 40, which remains a miss: 19 versions after the wrong rate, the suspicion lapsed at a bank whose references had a low AUPRC
+themselves. Healthy versions of a small streaming consortium range from 0.08 to 0.48, so the alert to the operator compares with the lower quartile.
+
 ## Found by tests and by reading
 
 - A reference without alerts made every good version a flood. So does a constant score near the threshold.
@@ -40,4 +56,5 @@ alerts; those had 3, 4 and 7. With 10 or more, the least share kept was 0.57.
 ## Open
 
 The reference for the volume is a maximum. If a bank without labels rightly loses half of its alerts, it holds until it pins.
-The operator does not learn of a hold.
+Suspicion that lasts until a version with the new settings has as many alerts might close seed 40. How many versions are held after a sound change of
+the settings is not measured.
