@@ -1,5 +1,7 @@
 # Reconciliation: from counts per pair to a score per bank
 
+This describes releases 0.2 and 0.3. The same tests now run [at the banks](reconciliation-at-banks.md).
+
 **Problem.** A bank's own table holds no evidence of a small or long-standing drop. A prototype that
 treated debits minus credits as a queue helped where records were tidy, and not at all where they
 were messy.
