@@ -3,8 +3,8 @@
 ## Problem
 
 At 40M accounts a part took 3.4 s in the median and 17 s at most, and a pass 323 s. At their rates at 4M, the kernels need 0.2 s for a part and 31 s for a pass
-on 8 Xeon cores, so the rest was the schedule. **The median part is now at its target or 10% above, and a correction meets its own. The pass
-and the peak part miss theirs, and 16 GiB is not built.** [The manual](../docs/bank-performance.md#live-scores) has the figures.
+on 8 Xeon cores, so the rest was the schedule. **The median part and, barely, the peak part meet their targets. The slowest part and the pass
+miss theirs, a correction did in one of two runs, and 16 GiB is not built.** [The manual](../docs/bank-performance.md#live-scores) has the figures.
 
 ## Two suspected wrong answers
 
@@ -47,6 +47,16 @@ Without messages a part encodes 2M partners, which took 3 to 7 s at 40M.
 
 The last row also has the AVX2 changes. In the second, every other version discarded the messages, so the fallback that was meant to
 guarantee progress took most of the time. The price is a second table, and versions that are skipped.
+
+At first the present table gave its partner records to the next one. Keeping them where they fit raised the peak memory from 14 to 16 GiB:
+
+| One run each, seconds | Part: median; slowest | Pass | Correction | Peak part |
+|---|---|---|---|---|
+| Freed (b60d82e8), 14 parts 1 s apart | 1.0; 2.2 | 92 | | |
+| Freed, 14 parts 3 s apart, under a repair | 1.1; 1.5 | 89 | 2.2 | 24.9 |
+| Kept (d7e1be6f), 24 parts 1 s apart | 0.89; 2.3 | 82 | 5.4 | 19.7 |
+
+The change does not touch the pass, so its 10% show the noise. The slower correction was not traced. Parts 3 s apart slowed a pass to 17 minutes.
 
 ## Roofline of the pass
 
