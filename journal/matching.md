@@ -165,6 +165,27 @@ What failed, and wrong guesses:
 No oracle on the truth of the generators was run, so it is unknown how many misses are observable. The 32 of 227, by their description: 5 feeds that stop, which look
 like an outage; 5 wrong accounts at the right bank, which a reference hides; 5 at banks without a common key; 11 others of at most 2%; and 6 more.
 
+### Unused seeds
+With all statistics, on seeds from 3000. The vendor defect hits a random 30% of the banks in the same steps. Each cell is caught and in time.
+
+| Consortium, defect | Faults | With matching | Without | False alarms; bank-days |
+|---|---|---|---|---|
+| `instant_rail:3000`, `drop:0.2:40:80` | 12 | 12; 12 | 12; 12 | 0; 13 |
+| `wide_network:3000`, `phantom:0.2:20:50` | 45 | 45; 25 | 38; 2 | 0; 22 |
+| `mixed_rails:3000`, `drop:0.3:100:160` | 12 | 12; 4 | 11; 4 | 1; 23 |
+| `held_out:3000`, `phantom:0.1:200:300` | 7 | 6; 4 | 2; 1 | 0; 22 |
+| `held_out:3001`, `drop:0.3:0:200` | 7 | 7; 7 | 6; 5 | 0; 24 |
+
+The false alarm, of `silent_accounts`, also occurs without the defect. After the last defect, a third of the faulty banks' other rounds stayed flagged, also without matching.
+
+- **Half of the banks** (`mixed_rails:3000-3001 wide_network:3000-3001 instant_rail:3000 held_out:3000-3005`): 71% caught, 50% in time, 50% of the faulty rounds.
+  Two of the 6 false alarms were lasting extra rows at banks with about 11 peers. That limit now grows below 24 peers, which removed both. It was
+  set after seeing these seeds, and its cost in recall was not measured. All figures of this section precede it.
+- **Large banks** (`clearing_network:3100-3102:bank_count=24:scale=10:stream_days=2:history_days=4:clean=1`, matching alone): no false alarm in 144 bank-days.
+  Only 8 of those are of banks with a million accounts or more, which bounds little.
+- **`simulate`** on `instant_rail`, seed 3001, scale 0.25, 64 steps: 185 flags against the replay's 184, all of which it has.
+- **Traffic** with counts: 62,640 bytes at the hub of 400 banks, but 115 KB in one round of `wide_network:3000`, above the limit of 64 KB. The cause was not traced.
+
 ## Open
 - Young bulk rows are no evidence, so a fault that begins in a posting is flagged up to 8 slots later. Learning each pair's share of credits that
   precede their debits needs exact timestamps in the history.

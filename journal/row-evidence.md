@@ -52,4 +52,7 @@ allows. With a slower alarm, it still took a backfill of week-old rows for copie
   Requiring the evidence alone lost copies that cancel a drop.
 - A mistaken flag without a clean history cost 0.0033 on average at one generator's five banks, where the labels confirmed a
   harmful correction. That path is unchanged, and the harm is above the 0.0011 that was measured earlier.
-- Not done: the rows that matching leaves unmatched. They are the one kind of new information in sight.
+- **Unmatched rows** are now hidden if the fault explains them at 90%, and only reported if the bank also lacks rows. In one `simulate` run (`instant_rail`, seed 3001,
+  two faults), 890 of the 900 listed rows were faulty, which is 54% of the phantoms after the history. The gain in AUPRC was not measured, since
+  that workload scores near 1 and `benchmarks.repair` has no counterparties. Hiding cannot reach 60%, as the table shows. At a large bank the sample covers few rows.
+  In the same run, 785 of the 2,032 rows that `copy` hid at a bank with fixtures in its whole history were true rows.
