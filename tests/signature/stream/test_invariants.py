@@ -57,3 +57,12 @@ def test_second_leg_of_three_percent_of_the_payments_is_a_phantom(columns):
     rows = create_feed().transfers
     added = sample_share(rows.filter(SRC < 10_000), 0.05).with_columns(**columns)
     assert list_incidents(rows, added) == [("phantom", ["repeated_legs"], False)]
+
+
+def test_full_pages_without_a_baseline_give_no_score_with_an_undefined_rate():
+    feed = create_feed(step_count=24, history_days=1, rows_per_slot=370)
+    rows = feed.transfers.filter(TIME > HISTORY_END - 43_200)
+    rows = rows.filter((STEP < 10) | (pl.int_range(pl.len()).over(STEP) < 300))
+    run = report_feed(replace(feed, transfers=rows))
+    intervals = [i for each in run.contributions[1:] for i in each.evidence["stream"].intervals]
+    assert all(score.rate >= 0 for each in intervals for score in each.scores.values())

@@ -280,7 +280,8 @@ def _weigh_gaps(
         if deviations[slot] >= PARAMETERS.page_gap_deviation:
             deviations[slot] = np.inf
         elif earlier_counts == [count] * 2 and ratios[slot] >= _MAX_GAP_DEVIATION:
-            deviations[slot] = _MAX_GAP_DEVIATION
+            # NaN stays: without a baseline, the score would have no rate and no error.
+            deviations[slot] = np.maximum(deviations[slot], _MAX_GAP_DEVIATION)
     return deviations
 
 
