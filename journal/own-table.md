@@ -66,3 +66,34 @@ The rules were not ablated one by one: each needs a replay of the banks, and nea
 
 `--declared` now passes each generator's export period, business hours, holidays and planned outages, with a lateness of the lag plus two skipped exports. On 396 healthy
 bank-days, 9 `stale` alarms were left. The six that I traced were unplanned outages, which a declared feed reports by design. The summary counts them separately.
+
+## Unused seeds
+
+One run of a07f36ba on seeds from 3000; docs/detection.md has the table. It lacks the later changes to counts and matching (0778f47a, 26f06638, and the tolerance
+for late credits, which was tuned on seed 3001). `instant_rail` 3002 is left out, because it stopped with an error: a full page gave `time_gaps` a score without a baseline, and so an undefined rate. That is fixed.
+
+| | Caught | In time | Faulty rounds flagged | False alarms per 400 bank-days |
+|---|---|---|---|---|
+| Target | 90% | 70% | 80% | 1 |
+| 71295b31, seeds from 2100 | 83.6% | 67.2% | 68.1% | 2.7 |
+| Now, seeds from 3000 | 83.6% | 68.2% | 68.9% | 6.1 |
+| Their own tables alone | 67.2%; 65.7% | 46.6%; 49.0% | 48.8%; 54.6% | 1.8; 1.8 |
+
+The seeds differ, and the earlier commit was not run on the new ones. So this run shows no gain, and every target is missed. The gains on the tuning seeds were mostly one
+vendor's defect: here, `repeated_legs` adds no catch and 1.4 points of rounds, `internal_pairs` 2 catches, and `id_gaps` 3 catches and 5 points. Removing the causes of false alarms
+one by one did not lower their rate either. The own table had none in 794 tuning bank-days, and new causes on new seeds:
+
+| Alarms | Cause |
+|---|---|
+| 14 from counts | 8 at two banks whose credits carry the payer's time. The others are not diagnosed |
+| 10 from matching | 9 of `unrecorded_rows`. Not diagnosed |
+| 4 of `feed_age` | Three banks were closed on two holidays in a row. One export stalled for two days |
+| 2 of `time_gaps`, 1 of `clock_offset` | Banks with 1 or 2 rows per slot. Not diagnosed |
+| 2 of `new_pairs` with `dormant_pairs` | A rise in the history's last hour, at a Sunday's midnight, which the backtest takes for a fault that has begun |
+| 1 of `internal_pairs` | Not diagnosed |
+
+Candidates for the next step, from the ablation of this run: without `missing_credits` no catch is lost, but 5 timely ones and 5 false alarms, and trust is below 0.5 in 0.7% of the
+healthy deliveries in place of 1.8%. Without `misrouted_rows` or `extra_rows`, only 3 and 2 false alarms go.
+
+Release 0.3 was not run on these seeds. On seeds from 1000 it caught 63% on `clearing_network`, 50% on `held_out`, 80% on `generated`, 70% on `mixed_rails`, 80% on `wide_network` and 100% on
+`instant_rail`, so no generator is lower now. Release 0.2 was in time for 60% on `generated` and 75% on `instant_rail`, against 72% and 97% now. Full windows were not measured again.
