@@ -1,75 +1,53 @@
 # Targets
 
-| Target | Latest measurement |
-|---|---|
-| 90% caught at 1 false alarm per 400 bank-days | 86% at 2.9, with an unmerged matcher |
-| 95% declared | 98% of 104 with control totals |
-| 40M accounts: a part in 1 s; all in 60 s | 3.4 s; 323 s |
-| A payment: p99 of 5 ms at 5,000 a second | 70-256 ms at 1M accounts |
-| A version replaces under 2% of the top 1% | 1.1% |
-
-`test_repeated_incidents.py` and `test_small_groups.py` failed at cdf8f264. The rest of this page describes 0da7c9bc.
-
-Detection figures are single runs on unused seeds of generators that were used for tuning. Timings are from a busy
-32-core machine, and none is of the 40M bank.
+Detection figures are from one run of a07f36ba on unused seeds: 286 faults and 2,247 healthy bank-days. Two later fixes of false
+alarms, which were tuned on those seeds, are not in them.
 
 | Target | Measured | State | Entry |
 |---|---|---|---|
-| 90% of incidents caught | 81% of 169 with matching, 69% without | Missed | [matching](matching.md) |
-| 95% with everything declared | Not measured | Open | |
-| 70% in time; 80% of faulty rounds flagged | 60%; 58% | Missed | The same |
-| 1 false alarm per 400 bank-days | 0.4 in 2,007 bank-days without matching, 82% of them from one generator. 1.5 in 781 on other seeds, with and without matching | Met in one of two runs | [benchmark](stream-benchmark.md) |
-| Under 0.5% of healthy rounds below a trust of 0.5 | 0.01% of those with a delivery; 1.1% of all | Met | The same |
-| Recall within 3 points of 0.3 | -3.0 and -3.1 on two generators, else equal. Full windows not measured | Missed | The same |
-| More in time than 0.2 | 26 of 47, against 30 | Missed | The same |
-| The detector loses a third of its lines | 14,300 to about 14,500 | Missed | [measures](stream-measures.md) |
-| Right label or a conflict, over thousands of histories | 0 wrong in 2,640 seeds. Three silent wrong orders outside that generator | Partly | [row order](declared-row-order.md) |
-| No label changes at an upgrade | 100 of 100 histories, and three releases' fixtures | Met | The same |
-| The 20 export cases | 20 | Met | |
-| One row changes scores within two hops only | Yes, except for a row that renews the epoch | Partly | [epoch](scoring-epoch.md) |
-| A version replaces under 2% of the top 1% | Mean 0.8-1.1%, worst 2.6%, at 40,000 accounts | Partly | The same |
-| Late-label AUPRC within 0.01 of 0.3 | -0.004; worst seed -0.015 | Met | The same |
-| No violation in the independent history check | 0 in 319 and 404 versions, with 3 and 5 replicas | Met, one seed | [restore](restore-offline.md) |
-| The three halt scripts | One passes, one passes adapted, one is left failing as unsafe to fix | Partly | [lost versions](lost-versions.md) |
-| 10,000 banks: a round in 5 s | 21 s, after a warm-up round of 47 s; no stragglers, no mailbox | Missed | [scale](ten-thousand-banks.md) |
-| Failover in 10 s more; restart in 45 s; 6 GiB | 123 s more; 240 s; 6.2 GiB, before the last fix. After it, at 4,000 banks: 4 s more; 27-36 s | Missed | The same |
-| 3 times Flower; a year's backup, packs and `verify` | Not measured | Open | |
-| A part to its scores in 1 s | 2.3-2.9 s at 2M accounts (0.3: 3.5-4.5). Rounds are slower: 1.9-2.7 s against 1.1-1.9 | Missed | |
-| Every account in 60 s | 46-57 s at 2M, extrapolated | Missed | |
-| A corrected part in 5 s | 0.11-1.4 s at 4M, the store alone | Open | |
-| A payment: p99 of 5 ms at 5,000 a second | Saturates under 1,000 a second | Missed | |
-| `explain` in 1 s | 6 s | Missed | |
-| The wrong learning rate never halves the alerts | Halved in 3 of 40 cases, with 3-7 alerts | Missed | |
-| Under 1% of healthy versions held | 2 of 3,600; 1.5% on tuning seeds | Met | |
-| A first read at 70% of the library's speed | PostgreSQL 72-83%; S3 32-52% with large parts | Partly | [sources](remote-sources.md) |
-| A restart beside a lost replica in 15 s; faulty updates; standby; backtest; Kafka; Iceberg | Not built | Open | |
+| 90% caught | 83.6%. Counts alone 76%, the own table 66% | Missed | [own table](own-table.md) |
+| 1 false alarm per 400 bank-days | 6.1. Counts alone 4.3, the own table 1.8. 71295b31 had 2.7 on other seeds | Missed | The same |
+| 70% in time; 80% of faulty rounds | 68%; 69% | Missed | The same |
+| 95% with everything declared | 94% of 72, with 10 false alarms in 170 bank-days | Missed | The same |
+| Under 0.5% of healthy rounds below a trust of 0.5 | 1.8% | Missed | The same |
+| Half of 52% of the faulty rows at a trust above 0.5 | 12% | Met | The same |
+| The detector loses a third of its lines | 13,300, and only because reconciliation moved out | Missed | The same |
+| A vendor's defect; 64 KB per update | 82 of 83 caught; 63 KB at the hub, but once 115 KB | Met; missed | [matching](matching.md) |
+| Repair: 90% precision, 60% of the loss | 97%; 34%, before it used unmatched rows | Met; missed | [rows](row-evidence.md) |
+| 10,000 banks: a round in 5 s | 7.8 s, twice. Not measured at 1 Gbit/s | Missed | [workers](worker-processes.md) |
+| Failover in 10 s more; restart in 45 s; 6 GiB | 1.4-2.0 s; 29-33 s; 3.8 GiB | Met | The same |
+| Beside Flower: 3 times per round, twice the rounds | 2.3; 1.5 | Missed | The same |
+| A year's backup in 30 GB; `verify` in 20 minutes | The packs' size, 30 GB on 0.2; 46 minutes, extrapolated on a busy machine | Estimated; missed | [administration](administration.md) |
+| A year of packs at 10,000 banks in 130 GB | Not measured | Open | |
+| 40M accounts: a part in 1 s, 2 s at p99 | Medians of 0.89, 1.0 and 1.1 s; the slowest of 24 took 2.3 s | At the limit | [latency](part-latency.md) |
+| Every account in 60 s; a peak part in 20 s; a correction in 5 s | 82 s; 19.7 and 25 s; 5.4 and 2.2 s | Missed; at the limit | The same |
+| In 16 GiB | Not built | Open | The same |
+| A payment: p99 of 5 ms at 5,000 a second | 70-256 ms at 1M accounts, before the call of the kernel was shortened | Missed | [serving](serving.md) |
+| Right label or a conflict; no change at an upgrade | 1 wrong history in 1,024, and after its fix 0 in 1,000; 0 of 15,338 | Met | [row order](declared-row-order.md) |
+| A version replaces under 2% of the top 1%; AUPRC within 0.01 | At most 1.1%; 0.567 against 0.566 | Met | [epoch](scoring-epoch.md) |
+| No violation in the independent history check | 0 in 489 versions, with 3 and 5 replicas | Met | [restore](restore-offline.md) |
+| The three halt scripts | One passes; two have replacements as strict | Met | [lost versions](lost-versions.md) |
+| A restart beside a lost replica in 15 s | 5.5-12.8 s | Met | [demotion](demotion.md) |
+| A standby takes over within two rounds, and changes no incident | Two rounds. Its first signature once closed a false incident | Met; missed | [standby](standby.md) |
+| A faulty update is flagged in 10 rounds; the others' AUPRC within 1% | 45 of 45; 29 of 35, and 0 of 10 if it is the largest bank's | Met; missed | [updates](faulty-updates.md) |
+| The wrong learning rate never halves the alerts; under 1% of versions held | 0 of 60, but one tuning seed does; 11 of 3,000 | Missed; met | [gate](version-gate.md) |
+| A backtest of a month of 1M accounts in 5 minutes | 124 s. 14 of 15 predictions agreed with live runs | Met | [backtest](backtest.md) |
+| A first read at 70% of the library's speed | PostgreSQL 72-83%; S3 21-52%; Kafka 10-51% | Missed | [sources](remote-sources.md) |
 
 ## Tests that are less strict than in 0.3
 
-- `tests/graph/order/`: many undated histories accept a reported conflict where 0.3 had to give the right value. About 28 of their
-  names still say "wins" or "survives".
+- `tests/graph/order/`: many undated histories accept a reported conflict where 0.3 had to give the right value.
 - `tests/signature/stream/test_closed_hours.py`: a swap beside routine returns must be flagged after 36 or 54 steps, not 12, and the
   skipped routine has no case of its own. A late source's repeated batch lost two variants.
 - No test has 0.2's stored control totals, a key replacement in 0.1's kits, or a stored profile with routines.
 - The deleted tests of restores and of clocks were compared with their successors by name only.
 
-## Undiagnosed test failures
-
-The full test run of d2e2370c had two, which had passed in the earlier full runs. Diagnose them first.
-
-- `test_promises_hold_under_faults[restore-3]`: in `start_restored_replica_last`, `write_backup` raised "every replica has lost blob ... of
-  version 122, which a restore of version 169 needs". This may be lost data.
-- `test_rollback_ends_the_wait_after_a_diverged_model[3]`: `wait_for_deferrals(cluster, 2)` timed out.
-
 ## Next
 
-1. Wrong answers: the three label orders, the freshness after a rebuild, and one run in which live scores differed from `predict` by 23%.
-2. Demote a silent voter. The halt of a longest log that cannot run etcd sometimes fails the fault test `replica_key-3`.
-3. Detection: faults that begin in the history, mixed rails, counts per period through the mailbox, then delete the pair state.
-4. Scale: worker processes, unlabelled banks, mailbox traffic in the benchmark, and enrollment in batches. Each operator change
-   now rewrites the whole checkpoint.
-5. Scoring: node-major storage, fused kernels, and shared tables for `serve`.
-6. Not used yet by anyone but their authors: `serve`, the gate, S3, `suspend`, and the dashboard's changes. `benchmarks.reconciliation`
-   and `benchmarks.consortium --flower` were not run to their end.
+1. False alarms. By the ablation, `misrouted_rows` and `extra_rows` catch nothing more and cost 5, and `missing_credits` costs 5 for 5 timely
+   catches. Nine of `unrecorded_rows` are undiagnosed. Seeds up to 3005 are now tuning seeds.
+2. Full windows without counts flag 42 of 213 faults in `benchmarks.reconciliation`, where 0.2 reported 176. The cause is unknown.
+3. After an accepted drop, a full correction can leave an incident open, probably through `late_rows`.
+4. Scale: let the workers write and replicate segments. Scoring: node-major storage, and the client's messages for `serve`.
 
-Raised in this round already: head 5, detector state 5, rules 4, graph store 4, row order 2. Not yet: manifest, backup, examples.
+Raised in this round already: head 5, detector state 5, rules 4, graph store 4, row order 2, stream log 3, examples 3.
