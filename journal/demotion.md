@@ -72,3 +72,9 @@ statuses as a stopped one. The restore is named on the longest log. If another r
   stalled: a bank of 16% missed 25 of 25 rounds. Its test had one bank. It now compares the entry with the previous one.
 - A primary that learned of its standby renamed its current snapshot, whose signature then counted twice: a suspicion of 16.3 became 23.3.
 - Directives were values in etcd. One bank stored 214 MiB in 25 s, within its rate limit, and a replica's restart took 17 s. They are now files, and etcd has their digests.
+
+## A failure of the power-cut test
+In one full run the checker found `extra_rows` of 3.2 to 3.6 at the synthetic bank that drops rows. The test restored to version 1,000,001, and the
+synthetic streams take each version for a slot, except above the floor from the clock. So that bank suddenly had a history of which a third of
+the slots lacked 30% of their rows, and its healthy slots probably exceeded the baseline that it learned from those. The test now uses that floor, with the
+same assertions. That a drop in the history can make healthy slots look like extra rows is a weakness of the product, and has no test.

@@ -16,6 +16,7 @@ from tests.faults.cluster import ClusterSettings, run_cluster, verify_versions
 from tests.faults.injection import replica_changes, restores
 from tests.faults.injection.targets import kill_all
 from tests.faults.load import Workload
+from tests.faults.stream import MIN_CLOCK_FLOOR
 
 DEMOTION_TIMEOUT = 3
 """Instead of 60 s. A slow restart can then cause a demotion too, which must be harmless."""
@@ -96,7 +97,8 @@ async def follow_restore_step(cluster, replicas):
     step = await wait_for_next_step(cluster, "fedspectra restore")
     name = re.search(r"restore` on ([\w-]+)", step)[1]
     await kill_all(replicas)
-    kept_version, floor = cluster.observer.latest_version, 10**6
+    # The synthetic streams would take a lower floor for years of data with a third of it faulty.
+    kept_version, floor = cluster.observer.latest_version, MIN_CLOCK_FLOOR
     source_version = await restores.restore_replica(
         next(r for r in replicas if r.name == name), floor
     )
