@@ -20,7 +20,10 @@ from fedspectra.client.updates import create_update
 from fedspectra.coordinator.consortium import create_consortium
 from fedspectra.learning import create_initial_parameters
 from fedspectra.protocol.evidence import APPEND_SOURCE
+from fedspectra.protocol.model import ValidationMetrics
 from fedspectra.protocol.policy import RoundPolicy
+from fedspectra.protocol.signature import ScoreReport
+from fedspectra.protocol.update import Update
 from fedspectra.tables.keys import compute_node_keys
 from tests.support.client.bank_files import DUPLICATE_DIAGNOSIS
 from tests.support.coordinator.cluster import Cluster
@@ -200,3 +203,30 @@ def test_clients_that_number_their_snapshots_differently_agree_on_them(tmp_path,
     assert names[1].import_entry(replace(entry, snapshot_id="other"), graphs[1]).snapshot == 0
     repeated = replace(updates[0].report, snapshot_id="the same rows, exported again")
     assert names[0].export_report(repeated, graphs[0]).snapshot_id != reports[0].snapshot_id
+
+
+@pytest.mark.parametrize("was_ingested", [False, True])
+async def test_takeover_of_a_stream_does_not_describe_its_window_again(
+    client, files, run_rounds, was_ingested
+):
+    rows = pl.read_parquet(files.source.transfers / "0.parquet")
+
+    async def append_and_report(run_round, row_count, version):
+        rows.head(row_count).write_parquet(files.source.transfers / f"1-{row_count}.parquet")
+        return (await run_round(version)).report.scores
+
+    async def script(run_round):
+        scores = {"degree_laplacian": 1.0}
+        report = ScoreReport(graph_version="", snapshot=1, snapshot_id="other", scores=scores)
+        update = Update("", {}, replace(report, snapshot=STANDBY_OFFSET + 9), ValidationMetrics())
+        version = files.create_version(1, update)
+        if was_ingested:
+            assert "accounts" in (await run_round(files.create_version(0))).report.scores
+        first = await run_round(version)
+        assert "accounts" not in first.report.scores and "constant_features" in first.report.scores
+        version = files.create_version(2, first)
+        assert (await run_round(version)).report.scores == first.report.scores
+        assert (await append_and_report(run_round, 2, version)).keys() == first.report.scores.keys()
+        assert "accounts" in await append_and_report(run_round, len(rows) // 20, version)
+
+    await run_rounds(script)

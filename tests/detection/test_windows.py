@@ -112,6 +112,23 @@ def test_lost_volume_origin_is_no_drop_and_no_fix(consortium):
     assert consortium.run_snapshots(3, origins) == [[5]] * 3
 
 
+@pytest.mark.parametrize("snapshot_id", ["same", "other"])
+@pytest.mark.parametrize("fault", [RANDOM_DROP, {"lost_rows": 0.3}])
+def test_first_signature_of_a_standby_closes_no_incident(fault, snapshot_id):
+    consortium, comparisons = Consortium(), {"lost_rows": 0, "late_rows": 0}
+    consortium.run_snapshots(3, common=comparisons)
+    consortium.run_snapshots(1, {4: fault}, comparisons)
+    assert list_flagged(consortium.run_round()) == [4]
+    for _ in range(3):
+        contributions = consortium.list_contributions()
+        primary = contributions[4]
+        scores = {name: each for name, each in primary.scores.items() if name not in comparisons}
+        scores |= {"relative_volume": scores["relative_volume"] + 0.3, "volume_origin": 7}
+        standby_id = primary.snapshot_id if snapshot_id == "same" else "standby"
+        contributions[4] = replace(primary, scores=scores, snapshot_id=standby_id)
+        assert list_flagged(consortium.run_round(contributions)) == [4]
+
+
 def run_stream_round(consortium, changes, slot_deviation=0.0):
     """Return the contributors of a round of appends. Bank 4's slots have `slot_deviation`."""
     consortium.ingest_snapshot(changes)

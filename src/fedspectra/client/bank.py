@@ -242,7 +242,8 @@ class Client:
         update = await self._counterparties.add_evidence(update, self.matching_timeout)
         update = await self._source_totals.add_evidence(update, self.matching_timeout)
         self._steps.start_step("compaction", self.graphs.compact_store)
-        report = self._snapshot_names.export_report(update.report, pinned.graph, self._entry)
+        report = self.graphs.remove_inherited_window(update.report)
+        report = self._snapshot_names.export_report(report, pinned.graph, self._entry)
         return replace(update, report=report)
 
     def _import_version(self, model_version: ModelVersion) -> ModelVersion:
@@ -253,6 +254,8 @@ class Client:
         current = self.graphs.current
         if current and not names.is_own_number(entry.snapshot):
             current = self.graphs.pin_current()  # The decision may make it the trusted snapshot.
+        if not names.is_own_number(entry.snapshot):
+            self.graphs.inherit_window(entry)
         graph = current.graph if current else None
         return replace(model_version, entry=names.import_entry(entry, graph))
 

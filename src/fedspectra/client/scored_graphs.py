@@ -27,6 +27,7 @@ from fedspectra.protocol.signature import (
     UNREPAIRED_SHARE,
     ScoreReport,
     check_reportable,
+    remove_window_scores,
 )
 from fedspectra.protocol.update import ModelVersion
 from fedspectra.repair import Repair, extend_repair
@@ -107,6 +108,8 @@ class ScoredGraphs:
         self._arrivals = feed.arrivals if feed else None
         self._is_current_recorded = False
         self._counted_window: int | None = None
+        self._inherited_window = 0
+        """The last snapshot for whose window the bank's other client has reported."""
         self._trusted_snapshot_id: str | None = None
         self._pinned_snapshot_ids: dict[str, str] = {}
         if self._record_path.exists():
@@ -191,6 +194,7 @@ class ScoredGraphs:
             self.store, self._record = self._open_store(), None
             self._trusted_snapshot_id = self._counted_window = None
             self._pinned_snapshot_ids, self._is_current_recorded = {}, True
+            self._inherited_window = 0
 
     def _ingest_files(self, source: BankSource, model_version: ModelVersion) -> None:
         if self.current and not self._is_current_recorded and not self.current.graph.is_outdated:
@@ -236,6 +240,23 @@ class ScoredGraphs:
             self._counted_window = entry.snapshot
         if not entry.flagged and entry.graph_version in self._pinned_snapshot_ids:
             self._trusted_snapshot_id = self._pinned_snapshot_ids[entry.graph_version]
+
+    def inherit_window(self, entry: Contributor) -> None:
+        """Continue the signatures of a stream's window from the other client's `entry`.
+
+        The next one is then due when 2% of the rows are new, and not at a takeover.
+        """
+        is_first = not (self._counted_window or self._inherited_window)
+        if "accounts" in entry.scores or is_first:
+            self._counted_window = self.current.graph.snapshot if self.current else 1
+            is_export = "relative_volume" in entry.scores
+            self._inherited_window = 0 if is_export else self._counted_window
+
+    def remove_inherited_window(self, report: ScoreReport) -> ScoreReport:
+        """Return `report` without the statistics of a window that `inherit_window` has covered."""
+        if report.snapshot > self._inherited_window:
+            return report
+        return replace(report, scores=remove_window_scores(report.scores))
 
     def _publish_snapshot(
         self, snapshot: Graph, source: BankSource, model_version: ModelVersion

@@ -71,12 +71,14 @@ _SAMPLED_NAMES = (
 ACCOUNT_NAMES = ("label_separation", "label_odds", "constant_features", "binary_features")
 FRAUD_LIST_ODDS, REVIEWED_FRAUD_LIST_ODDS = -3.1, -3.2
 """`label_odds` of -3 that count the empty labels as 0: beside under 16 labels 0, or beside more."""
+COMPARISON_NAMES = ("lost_rows", "late_rows", "pair_retention", "pair_persistence")
+"""Statistics that compare a full window with the previous one."""
 STATISTIC_NAMES = (
     *("degree_laplacian", "accounts", "relative_volume", "flat_hubs"),
     *("silent_sender_excess", "silent_ids", "foreign_rows"),
     *("repeated_ids", "identical_rows", "near_copies", "far_copies", "equal_amounts"),
     *_SAMPLED_NAMES,
-    *("time_gaps", "id_gaps", "lost_rows", "late_rows", "pair_retention", "pair_persistence"),
+    *("time_gaps", "id_gaps", *COMPARISON_NAMES),
     *ACCOUNT_NAMES,
 )
 SIGNATURE_NAMES = (
@@ -124,6 +126,12 @@ def round_signature(scores: Signature) -> Signature:
         name: float(f"{value:.3g}") if name == "degree_laplacian" else round(value, 3) + 0.0
         for name, value in scores.items()
     }
+
+
+def remove_window_scores(scores: Signature) -> Signature:
+    """Return those of `scores` that a report has between two descriptions of a stream's window."""
+    names = ("degree_laplacian", "sampled_labels", FEATURE_SCHEMA, *ACCOUNT_NAMES)
+    return {key: each for key, each in scores.items() if key.removesuffix(ERROR_SUFFIX) in names}
 
 
 def find_schema_offsets(previous: Signature, scores: Signature) -> Signature:

@@ -20,6 +20,7 @@ from fedspectra.detection.window.record import (
     WindowRecord,
     add_window,
     has_new_window,
+    replace_latest_scores,
 )
 from fedspectra.detection.window.reference import Reference, Windows
 from fedspectra.detection.window.scoring import KINDS, Margins, WindowScores, score_windows
@@ -53,8 +54,8 @@ class WindowDetector:
             bank.window = add_window(record, contribution, version)
         for bank, contribution in pairs:
             if "accounts" in contribution.scores and bank.window.latest != contribution.scores:
-                # The accounts table has changed under the same transfers.
-                bank.window = replace(bank.window, latest=contribution.scores)
+                # The accounts table has changed under the same transfers, or the client has.
+                bank.window = replace_latest_scores(bank.window, contribution)
             if self._is_export(bank.window, contribution, version):
                 bank.window = replace(bank.window, delivery="exports")
         findings = self._create_findings([bank.window for bank in banks])

@@ -7,7 +7,13 @@ from msgspec.structs import replace
 from fedspectra.protocol.base import Message
 from fedspectra.protocol.evidence import APPEND_SOURCE
 from fedspectra.protocol.manifest import Contribution
-from fedspectra.protocol.signature import FaultKind, Signature, find_schema_offsets, shift_signature
+from fedspectra.protocol.signature import (
+    COMPARISON_NAMES,
+    FaultKind,
+    Signature,
+    find_schema_offsets,
+    shift_signature,
+)
 
 HISTORY_LENGTH = 5
 VOLUME = "relative_volume"
@@ -60,6 +66,25 @@ def adopt_feature_schema(record: WindowRecord, scores: Signature) -> WindowRecor
     return replace(record, latest=shift_signature(record.latest, offsets), history=history)
 
 
+def replace_latest_scores(record: WindowRecord, contribution: Contribution) -> WindowRecord:
+    """Return `record` with the scores and the snapshot id of `contribution`.
+
+    Scores with another `volume_origin` are from a standby, or from a client that has lost its
+    state. They show no change of the volume, and may lack the previous window for a comparison.
+    """
+    scores, latest, history = contribution.scores, record.latest, record.history
+    origins = {each.get("volume_origin") for each in (scores, latest) if VOLUME in each}
+    if len(origins) > 1:
+        offset = scores[VOLUME] - latest[VOLUME]
+        history = tuple(
+            each | {VOLUME: each[VOLUME] + offset} if VOLUME in each else each for each in history
+        )
+    is_continued = len(origins) > 1 or contribution.snapshot_id == record.snapshot_id
+    if is_continued and scores.keys().isdisjoint(COMPARISON_NAMES):
+        scores = scores | {name: latest[name] for name in COMPARISON_NAMES if name in latest}
+    return replace(record, latest=scores, snapshot_id=contribution.snapshot_id, history=history)
+
+
 def add_window(record: WindowRecord, contribution: Contribution, version: int) -> WindowRecord:
     """Return `record` with the window of `contribution`, first counted in `version`."""
     scores, history = contribution.scores, record.history
@@ -72,18 +97,8 @@ def add_window(record: WindowRecord, contribution: Contribution, version: int) -
         delivery, history = "append" if APPEND_SOURCE in contribution.evidence else "stream", ()
     elif "identical_rows" in scores and (record.is_appending or not record.latest):
         delivery = "unknown"  # Its rows have timestamps, so a stream can follow.
-    origins = {each.get("volume_origin") for each in (scores, record.latest) if VOLUME in each}
-    if len(origins) > 1:
-        # The bank has lost its state, so the volume is taken to be unchanged.
-        offset = scores[VOLUME] - record.latest[VOLUME]
-        history = tuple(
-            each | {VOLUME: each[VOLUME] + offset} if VOLUME in each else each for each in history
-        )
     return replace(
-        record,
-        latest=scores,
-        snapshot_id=contribution.snapshot_id,
-        history=history,
+        replace_latest_scores(replace(record, history=history), contribution),
         delivery=delivery,
         is_outdated=False,
         arrival=version,
