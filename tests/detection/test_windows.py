@@ -1,6 +1,7 @@
 import pytest
 from msgspec.structs import replace
 
+from fedspectra.detection.reconciliation.statistics import DAILY_SOURCE
 from fedspectra.protocol.evidence import STREAM_SOURCE, Evidence, FeedStatus, Interval, Score
 from fedspectra.protocol.wire import RELEASE
 from tests.support.weighting.rounds import PHANTOMS, RANDOM_DROP, REPLAY, Consortium, list_flagged
@@ -237,3 +238,33 @@ def test_copies_and_gaps_in_a_first_window_are_flagged_only_if_no_stream_follows
                 for each in consortium.list_contributions()
             ]
         assert consortium.run_round(contributions)[4].trust == (1 if is_stream else 0.01)
+
+
+@pytest.mark.parametrize("was_accepted", [False, True])
+@pytest.mark.parametrize(
+    ("statistic", "correction"),
+    [("missing_daily_rows", {"late_rows": 0.3}), ("extra_daily_rows", {"lost_rows": 0.3})],
+)
+def test_export_that_corrects_a_fault_of_the_counts_closes_its_incident(
+    statistic, correction, was_accepted
+):
+    consortium, comparisons = Consortium(), {"lost_rows": 0, "late_rows": 0}
+
+    def export_window(deviation, changes=None):
+        consortium.ingest_snapshot({4: changes or {}}, comparisons)
+        contributions, snapshot = consortium.list_contributions(), consortium.snapshot
+        interval = Interval(
+            token=str(snapshot), snapshot=snapshot, scores={statistic: Score(deviation)}
+        )
+        evidence = {DAILY_SOURCE: Evidence(intervals=(interval,))}
+        contributions[4] = replace(contributions[4], evidence=evidence)
+        return [list_flagged(consortium.run_round(contributions)) for _ in range(2)]
+
+    consortium.run_snapshots(3, common=comparisons)
+    if was_accepted:
+        assert export_window(6) == [[4]] * 2
+        assert list_flagged(consortium.run_round(accepted_baselines=["bank-04"])) == []
+        assert export_window(0) == [[]] * 2
+    assert export_window(6) == [[4]] * 2
+    assert export_window(0, correction) == export_window(0) == [[]] * 2
+    assert export_window(0, correction) == [[4]] * 2

@@ -25,7 +25,7 @@ from fedspectra.detection.window.record import (
 from fedspectra.detection.window.reference import Reference, Windows
 from fedspectra.detection.window.scoring import KINDS, Margins, WindowScores, score_windows
 from fedspectra.protocol.manifest import Contribution
-from fedspectra.protocol.signature import Signature
+from fedspectra.protocol.signature import ROW_FAULT_KINDS, FaultKind, Signature
 
 
 class WindowDetector:
@@ -51,6 +51,7 @@ class WindowDetector:
         )
         for bank, contribution in changed:
             record = bank.window if bank.window.is_appending else archived[id(bank.window)]
+            record = replace(record, corrected_kind=_find_faulty_kind(bank, contribution))
             bank.window = add_window(record, contribution, version)
         for bank, contribution in pairs:
             if "accounts" in contribution.scores and bank.window.latest != contribution.scores:
@@ -123,6 +124,18 @@ class WindowDetector:
     def _remove_shift(self, scores: Signature) -> Signature:
         shifts = zip(NAMES, self._reference.shift.ravel().tolist(), strict=True)
         return {name: round(scores[name] - shift, 4) for name, shift in shifts if name in scores}
+
+
+def _find_faulty_kind(bank: BankState, contribution: Contribution) -> FaultKind | None:
+    """Return the kind of `bank`'s last incident, if the rows before `contribution` have its fault.
+
+    A stream's window keeps the faulty rows after the incident has closed.
+    """
+    if not bank.incidents or (incident := bank.incidents[-1]).kind not in ROW_FAULT_KINDS:
+        return None
+    feed = contribution.feed if bank.window.is_appending else None
+    is_in_window = feed is not None and (incident.ended_at or 0) > feed.window_start
+    return incident.kind if incident.is_open or is_in_window else None
 
 
 def _has_slot_alarm(bank: BankState) -> bool:

@@ -38,6 +38,8 @@ class WindowRecord(Message, frozen=True, kw_only=True, omit_defaults=True):
     """The fault that `latest` has raised an alarm for."""
     previous_kind: FaultKind | None = None
     """The same for the window before it."""
+    corrected_kind: FaultKind | None = None
+    """The fault that any test had found in the rows before `latest`, which may have fixed it."""
     first_snapshot: int = 0
     """The snapshot of the first of the consecutive alarmed windows, or else that of `latest`."""
     is_accepted: bool = False

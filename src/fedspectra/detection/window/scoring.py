@@ -47,8 +47,9 @@ def score_windows(reference: Reference, windows: Windows, margins: Margins) -> W
     sizes[(_ROUTINE_SIZES > 0) & may_stream] = 0
     # How many pairs recur varies with the calendar, which only the other banks can show.
     sizes[(_IS_SEASONAL & _IS_DIFFERENCE & (reference.bank_counts < MIN_BANK_COUNT)).ravel()] = 0
-    # Against an alarmed window, the fix of a drop adds rows, and any other fix removes rows.
-    sizes[_IS_DIFFERENCE & (previous_kinds != "") & (previous_kinds != KINDS)] = 0
+    # Against a faulty window, the fix of a drop adds rows, and any other fix removes rows.
+    kinds = np.array([each.previous_kind or each.corrected_kind or "" for each in windows.records])
+    sizes[_IS_DIFFERENCE & (kinds != "") & (kinds != KINDS)] = 0
     # The fix of duplicates or phantoms that were never detected also removes rows.
     shows_fix = _IS_HISTORY & (KINDS != "drop") & (sizes / thresholds <= PARAMETERS.fix_level)
     fixed_sizes = np.where(shows_fix, -sizes, 0).max(axis=0)
