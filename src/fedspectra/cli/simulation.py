@@ -61,7 +61,9 @@ def simulate_dataset(
         window_days=window_days,
     )
     _run_with_progress(dataset, output, settings)
-    evaluation = evaluate_run(dataset, output) if has_ground_truth(dataset) else None
+    evaluation = None
+    if has_ground_truth(dataset):
+        evaluation = evaluate_run(dataset, output, checks_digest=False)
     print(f"Report: {write_report(output, evaluation)}")
 
 
@@ -91,7 +93,7 @@ def run_demo(
     print(f"Generating {generation_settings.bank_count} banks in {dataset}", flush=True)
     write_dataset(generate_consortium(generation_settings), dataset)
     _run_with_progress(dataset, output, settings)
-    evaluation = evaluate_run(dataset, output)
+    evaluation = evaluate_run(dataset, output, checks_digest=False)
     print_evaluation(evaluation)
     print(f"Report: {write_report(output, evaluation)}")
 

@@ -25,7 +25,7 @@ import polars as pl
 
 from fedspectra.protocol.errors import InputError
 from fedspectra.simulation.injection import Fault
-from fedspectra.system.files import try_lock_file
+from fedspectra.system.files import try_lock_file, write_atomically
 from fedspectra.system.interrupts import ignore_stop_signals
 from fedspectra.tables import TableOptions, iter_account_parts, iter_transfers
 from fedspectra.tables.keys import encode_ids
@@ -157,6 +157,11 @@ def hash_tables(banks: Mapping[str, list[SnapshotFiles]]) -> str:
             columns[column.name].update(values.tobytes())
         digest.update(b"".join(columns[name].digest() for name in sorted(columns)))
     return digest.hexdigest()
+
+
+def write_digest(banks: Mapping[str, list[SnapshotFiles]], path: Path) -> None:
+    """Write the result of `hash_tables` to `path`."""
+    write_atomically(path, hash_tables(banks).encode())
 
 
 def _list_directories(directory: Path) -> list[Path]:

@@ -14,7 +14,7 @@ import pytest
 
 from fedspectra import api
 from fedspectra.operator.run_verification import verify_run
-from fedspectra.simulation.dataset import write_dataset
+from fedspectra.simulation.dataset import hash_tables, list_banks, write_dataset
 from fedspectra.simulation.fault_schedule import FaultSettings
 from fedspectra.simulation.generation import GenerationSettings, generate_consortium
 from fedspectra.simulation.results.evaluation import evaluate_run
@@ -40,7 +40,9 @@ def test_run_survives_killed_nodes_and_writes_every_output(dataset, output, star
         pl.read_parquet(path).drop("timestamp", "labelled_at", strict=False).write_parquet(path)
     process = start_command("simulate", dataset, "--output", output, "--rounds-per-snapshot", 5)
     wait_for_path(output / "manifests" / "1.json", process)
-    nodes = read_nodes(output)
+    wait_for_path(output / "dataset.digest", process)
+    assert (output / "dataset.digest").read_text() == hash_tables(list_banks(dataset))
+    nodes = read_nodes(output)  # So the digest does not wait for the end of the run.
     assert [node["role"] for node in nodes] == ["coordinator"] * 3 + ["client"] * 3
     for node in (nodes[0], nodes[-1]):
         os.kill(node["pid"], signal.SIGKILL)

@@ -5,6 +5,7 @@ import logging
 import os
 import shutil
 import time
+from functools import partial
 from pathlib import Path
 
 from fedspectra.operator import OperatorClient
@@ -18,7 +19,7 @@ from fedspectra.simulation.cluster.local import REPLICA_COUNT, LocalCluster, sel
 from fedspectra.simulation.cluster.processes import ProcessSpec, ProcessSupervisor
 from fedspectra.simulation.cluster.recorder import RunRecorder
 from fedspectra.simulation.cluster.schema import infer_schema
-from fedspectra.simulation.dataset import hash_tables, list_banks
+from fedspectra.simulation.dataset import list_banks, write_digest
 from fedspectra.simulation.prepare import compile_kernels
 from fedspectra.simulation.settings import SimulationSettings
 from fedspectra.system.files import write_atomically
@@ -112,7 +113,6 @@ class _Simulation:
                     self._supervisor.stop_processes()
                     shutil.rmtree(directory, ignore_errors=True)
         self._recorder.write_decisions()
-        self._layout.dataset_digest_path.write_text(hash_tables(self._banks))
 
     async def _run_cluster(self, cluster: LocalCluster) -> None:
         clients = cluster.plan_clients(self._banks, self._round_count, self._settings, self._layout)
@@ -132,10 +132,18 @@ class _Simulation:
         self._supervisor.start_processes(clients)
         async with OperatorClient(cluster.operator_kit) as operator, asyncio.TaskGroup() as tasks:
             tasks.create_task(self._supervisor.supervise_processes())
+            tasks.create_task(self._write_dataset_digest())
             final_version = await self._record_versions(operator)
             await self._recorder.record_audit_log(operator)
             logger.info("Scoring every account under version %d", final_version)
             write_atomically(cluster.final_version_path, str(final_version).encode())
+
+    async def _write_dataset_digest(self) -> None:
+        """Hash the dataset beside the rounds, because that takes minutes with many parts."""
+        target = partial(write_digest, self._banks, self._layout.dataset_digest_path)
+        await self._supervisor.run_to_completion(
+            ProcessSpec(name="dataset-digest", role="client", target=target)
+        )
 
     async def _record_versions(self, operator: OperatorClient) -> int:
         """Record the versions of the run, and return the last one's number."""

@@ -73,13 +73,17 @@ class Evaluation(msgspec.Struct, frozen=True, kw_only=True):
     """Share of the withheld labels that are the predicted class; None for binary labels."""
 
 
-def evaluate_run(dataset: Path, run_directory: Path) -> Evaluation:
-    """Compare the output of `fedspectra simulate` with the ground truth of `dataset`."""
+def evaluate_run(dataset: Path, run_directory: Path, *, checks_digest: bool = True) -> Evaluation:
+    """Compare the output of `fedspectra simulate` with the ground truth of `dataset`.
+
+    With `checks_digest`, read every table to refuse a `dataset` that is not the simulated one.
+    """
     truth = read_snapshot_truth(dataset)
     decisions = read_run_table(RunLayout(run_directory).decisions_path)
     snapshots = _join_decisions(truth, decisions, run_directory)
     _check_snapshot_numbers(truth, decisions, RunLayout(run_directory))
-    _check_dataset_digest(dataset, RunLayout(run_directory))
+    if checks_digest:
+        _check_dataset_digest(dataset, RunLayout(run_directory))
     reported = snapshots.drop_nulls("flagged")
     corrupted = reported.filter("corrupted")
     healthy = reported.filter(~pl.col("corrupted"))
