@@ -15,12 +15,12 @@ def main() -> None:
     parser.add_argument("--accounts", type=int, default=4_000_000)
     parser.add_argument("--parts", type=int, default=24, help="0 only sets up, on all cores")
     parser.add_argument(
-        "--directory", type=Path, help="day: keep the bank here; a later call adds to its figures"
+        "--directory", type=Path, help="keep the bank here; a later call adds to its figures"
     )
     parser.add_argument(
         "--memory-gib", type=float, help="occupy all other memory; only for an idle machine"
     )
-    parser.add_argument("--round-interval", type=float, default=10.0, help="day: seconds")
+    parser.add_argument("--round-interval", type=float, default=10.0, help="seconds")
     parser.add_argument(
         "--parts-only", action="store_true", help="day: stop after the pass and the ordinary parts"
     )
@@ -48,7 +48,7 @@ def main() -> None:
                 is_last=not arguments.parts_only,
             ),
             "peer": compare_with_peer,
-            "serving": measure_serving,
+            "serving": partial(measure_serving, round_interval=arguments.round_interval),
         }
         with limit_memory(arguments.memory_gib):
             print_result(suites[arguments.suite](feed, arguments.parts))

@@ -1,6 +1,7 @@
 """A window of 75,000-row parts that slides by one part at a time."""
 
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 import numpy as np
@@ -34,20 +35,28 @@ class PartFeed:
         start = self.dataset.transfer_count + index * PART_ROW_COUNT
         return self.dataset.create_transfers(start, start + row_count)
 
-    def deliver_part(
-        self, *, has_duplicates: bool = False, row_count: int = PART_ROW_COUNT
-    ) -> tuple[pl.Series, float]:
+    def deliver_part(self, **options: int) -> tuple[pl.Series, float]:
         """Slide the window. Return the new part's accounts and the monotonic time of its rename."""
+        account_ids, rename_part = self.prepare_part(**options)
+        rename_part()
+        return account_ids, time.monotonic()
+
+    def prepare_part(
+        self, *, has_duplicates: bool = False, row_count: int = PART_ROW_COUNT
+    ) -> tuple[pl.Series, Callable[[], None]]:
+        """Write the next part. Return its accounts, and the function that slides the window."""
         index = self.count_delivered_parts()
         rows = self.create_part(index, row_count)
         if has_duplicates:
             rows = CASES["duplicate"].corrupt_rows(rows, np.random.default_rng(index))
-        account_ids = _list_accounts(rows)
         rows.write_parquet(temporary_path := self._directory / ".next")
         number = -(-self.dataset.transfer_count // PART_ROW_COUNT) + index
-        (self._directory / f"part-{index:05}.parquet").unlink()
-        temporary_path.rename(self._directory / f"part-{number:05}.parquet")
-        return account_ids, time.monotonic()
+
+        def rename_part() -> None:
+            (self._directory / f"part-{index:05}.parquet").unlink()
+            temporary_path.rename(self._directory / f"part-{number:05}.parquet")
+
+        return _list_accounts(rows), rename_part
 
     def correct_part(self) -> tuple[pl.Series, float]:
         """Double the amounts of the part of an hour ago. Return the same as `deliver_part`."""

@@ -36,7 +36,8 @@ def test_each_payment_of_a_batch_scores_as_if_it_alone_were_appended(architectur
     nodes = np.where((nodes := graph.find_nodes(keys)) < 0, graph.node_count, nodes).astype(
         np.uint32
     )
-    payments = Payments(nodes.reshape(-1, 2), keys.reshape(-1, 2), *map(np.array, added[:, 2:]))
+    values = (np.array(each * (1 if each.name in columns else np.nan)) for each in added[:, 2:])
+    payments = Payments(nodes.reshape(-1, 2), keys.reshape(-1, 2), *values)
     indices, sides = np.nonzero(np.array(ENDPOINTS) < len(accounts))
     rows = np.array(ENDPOINTS)[indices, sides]
     predictor = Predictor(graph, parameters, model, calibration=calibration)

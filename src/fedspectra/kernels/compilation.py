@@ -65,12 +65,6 @@ def compile_inline_kernel(function: Callable[P, T]) -> Callable[P, T]:
     )
 
 
-def specialize_kernel(kernel: Callable[..., T], arguments: tuple[Any, ...]) -> Callable[..., T]:
-    """Return `kernel` for exactly the types of `arguments`. A call does not check them."""
-    signature = tuple(map(numba.typeof, arguments))
-    return cast(Callable[..., T], cast(Any, kernel).compile(signature))
-
-
 @cache
 def _warn_without_cache() -> None:
     logging.getLogger(__name__).warning(

@@ -77,6 +77,13 @@ class Predictor:
         """The labels of the graph."""
         return self._read_labels(self._graph, log=self._log)
 
+    @property
+    def bias(self) -> Float32Array:
+        """The `Calibration.bias`."""
+        if self._bias is None:
+            self._bias = self.fit_bias()
+        return self._bias
+
     def with_graph(self, graph: Graph, examples: Examples | None) -> "Predictor":
         """Return the predictor of `graph` and its `examples`, under the same `calibration`.
 
@@ -111,9 +118,7 @@ class Predictor:
     def convert_logits(self, logits: Float32Array, rows: AccountRows) -> Float32Array:
         """Replace the network's `logits` of the account `rows` by probabilities; return them."""
         self._check_logits(logits, rows)
-        if self._bias is None:
-            self._bias = self.fit_bias()
-        return _apply_softmax(logits, self._bias)
+        return _apply_softmax(logits, self.bias)
 
     def compute_logits(self, rows: AccountRows) -> Float32Array:
         """Return the [row, class] logits of the account `rows`, without the bias."""

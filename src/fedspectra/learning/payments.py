@@ -4,8 +4,6 @@ Payments in one batch must not see each other. So each gets its own copy of the 
 A copy is named by an int64, with the payment's index in the high word and the node in the low one.
 """
 
-from collections.abc import Callable
-from functools import partial
 from typing import NamedTuple
 
 import numpy as np
@@ -13,7 +11,7 @@ import torch
 from numpy.typing import NDArray
 
 from fedspectra.arrays import Float32Array, Float64Array, Int64Array, UInt32Array, UInt64Array
-from fedspectra.kernels.compilation import compile_kernel, specialize_kernel
+from fedspectra.kernels.compilation import compile_kernel
 from fedspectra.learning.fused import (
     MESSAGE_SIZE,
     STATE_WORD_COUNT,
@@ -36,8 +34,6 @@ from fedspectra.learning.inputs.sampling import (
 )
 from fedspectra.learning.states import compress_states, read_states
 
-_PAYMENT_TYPES = np.uint32, np.uint64, np.float32, np.float64
-
 
 class Payments(NamedTuple):
     """Transfers that are not stored. `nodes` and `keys` are [payment, (src, dst)]."""
@@ -46,6 +42,7 @@ class Payments(NamedTuple):
     """A node that the graph lacks has an index from its `node_count` up. `NO_NODE` adds none."""
     keys: UInt64Array
     amounts: Float32Array
+    """NaN if it is unknown or the graph has no such column, like `timestamps`."""
     timestamps: Float64Array
 
 
@@ -56,7 +53,6 @@ class PaymentPredictor:
         self.predictor = predictor
         self.weights = create_weights(predictor.network)
         """None selects PyTorch, which a custom network needs."""
-        self._apply_weights: Callable[..., Float32Array] | None = None
 
     def predict_probabilities(
         self, payments: Payments, payment_indices: Int64Array, rows: Int64Array
@@ -66,27 +62,18 @@ class PaymentPredictor:
         Those of `rows[i]` are what `predictor` would give if the payment `payment_indices[i]`, and
         no other, were the last row of its graph.
         """
-        graph = (builder := self.predictor.builder).graph
-        if not graph.has_column("amount"):
-            payments = payments._replace(amounts=np.full_like(payments.amounts, np.nan))
-        if not graph.has_column("timestamp"):
-            payments = payments._replace(timestamps=np.full_like(payments.timestamps, np.nan))
+        builder = self.predictor.builder
         if self.weights is None:
             logits = _apply_network(self.predictor, payments, payment_indices, rows)
-            return self.predictor.convert_logits(logits, rows)
-        arguments = (
-            *(builder.tables, builder.sampler.tables, self.weights),
-            Payments._make(map(partial(np.array, order="C"), payments, _PAYMENT_TYPES)),
-            np.array(payment_indices, np.int64),
-            graph.account_nodes[rows],
-        )
-        # Numba takes 0.15 ms to find the types of the tables, which never change.
-        self._apply_weights = self._apply_weights or specialize_kernel(_apply_weights, arguments)
-        return self.predictor.convert_logits(self._apply_weights(*arguments), rows)
+        else:
+            tables = builder.tables, builder.sampler.tables, self.weights
+            nodes = builder.graph.account_nodes[rows]
+            logits = compute_payment_logits(*tables, payments, payment_indices, nodes)
+        return self.predictor.convert_logits(logits, rows)
 
 
 @compile_kernel
-def _apply_weights(
+def compute_payment_logits(
     tables: NodeTables,
     transfers: TransferTables,
     weights: Weights,

@@ -10,23 +10,31 @@ from datetime import UTC, datetime
 import aiohttp
 import polars as pl
 import pytest
+from msgspec import structs
 
+from fedspectra.client.account_keys import compute_requested_keys
 from fedspectra.client.config import ClientConfig, load_client_config
 from fedspectra.client.health import Health
 from fedspectra.client.model_cache import save_model_version
 from fedspectra.client.scoring.gate import VersionGate
-from fedspectra.client.serving import queries, server
+from fedspectra.client.serving import pool, server
+from fedspectra.client.serving.ids import IdNormalizer
+from fedspectra.client.serving.queries import Query
 from fedspectra.client.serving.settings import ServingSettings
-from fedspectra.client.serving.workers import run_workers
+from fedspectra.client.serving.state import StateFollower
+from fedspectra.learning import create_initial_parameters, register_architecture
 from fedspectra.pki import layout
-from fedspectra.protocol.errors import ConfigurationError
+from fedspectra.protocol.errors import ConfigurationError, InputError
+from fedspectra.protocol.update import ModelVersion
+from fedspectra.tables import TableOptions
 from fedspectra.transport.configuration import ConfigurationStore
+from tests.support.learning.small_banks import MODEL, TwoHopNetwork
 
 PAYMENT = {"src": 5, "dst": 9, "amount": 5000.0, "timestamp": 1.71e9}
 
 
 async def run_server(config):
-    await run_workers(config, lambda: None, lambda _: asyncio.sleep(0))
+    await server.ScoreServer(config).run(lambda _: asyncio.sleep(0))
 
 
 @pytest.fixture
@@ -142,6 +150,7 @@ async def test_bad_requests_get_errors_that_name_the_cause(start_server):
         ("/v1/scores", {"data": b'{"account_ids": ["\xff"]}'}, 400, "UTF-8"),
         ("/v1/scores", {"data": io.BytesIO(b" " * 2**21)}, 413, "size"),
         ("/v1/scores", {}, 405, "Method"),
+        ("/v1/score", {}, 404, "'/v1/score'"),
         (payments, {"body": {"src": 5}}, 400, "`dst`"),
         (payments, {"body": PAYMENT | {"dst": " "}}, 400, "dst"),
         (payments, {"body": PAYMENT | {"amount": -1}}, 400, "negative"),
@@ -165,13 +174,83 @@ async def test_bad_requests_get_errors_that_name_the_cause(start_server):
 async def test_requests_beyond_the_queue_are_refused_and_the_others_answered(
     start_server, monkeypatch
 ):
-    monkeypatch.setattr(queries, "_MAX_QUEUED_QUERY_COUNT", 2)
+    monkeypatch.setattr(pool, "_MAX_QUEUED_QUERY_COUNT", 2)
     async with start_server() as session:
         await wait_for_reply(session, model_version=1)
         requests = (send_request(session, "/v1/accounts/5/score") for _ in range(100))
         replies = dict(await asyncio.gather(*requests))
 
     assert replies.keys() == {200, 503} and "overloaded" in replies[503]["error"]
+
+
+class FailingNetwork(TwoHopNetwork):
+    def classify(self, states):
+        if self.error:
+            raise self.error
+        return super().classify(states)
+
+    error = None
+
+
+async def test_custom_network_is_served_and_its_error_reported(bank, start_server, monkeypatch):
+    register_architecture("failing", FailingNetwork)
+    model = structs.replace(MODEL, architecture="failing")
+    policy = structs.replace(bank.model_version.policy, model=model)
+    bank.model_version = ModelVersion(2, policy, create_initial_parameters(model, 0), None)
+    VersionGate(bank.directory / "state").pin_version(bank.model_version)
+    async with start_server() as session:
+        await wait_for_reply(session, model_version=2)
+        requests = (send_request(session, "/v1/payments/score", PAYMENT) for _ in range(20))
+        replies = await asyncio.gather(*requests)
+        with monkeypatch.context() as patch:
+            patch.setattr(FailingNetwork, "error", KeyError("lost layer"))
+            status, failure = await send_request(session, "/v1/payments/score", PAYMENT)
+        assert status == 500 and "lost layer" in failure["error"]
+        await wait_for_reply(session, model_version=2)
+
+    bank.deliver_part("transfers", pl.DataFrame([PAYMENT]))
+    expected = pytest.approx(bank.predict_scores()["score"][[5, 9]].to_list(), 1e-5)
+    assert all([each["score"] for each in reply["scores"]] == expected for _, reply in replies)
+
+
+async def test_queued_queries_get_their_scores_after_the_pool_is_replaced(bank, start_server):
+    state = StateFollower(bank.directory / "state", bank.source).refresh_state()
+    scoring_pool = pool.ScoringPool(state.predictor, thread_count=3)
+    queries = [Query([], [row, row + 1]) for row in range(0, 400, 2)]
+    tasks = [asyncio.create_task(scoring_pool.score_query(each)) for each in queries]
+    await asyncio.sleep(0)
+    tasks[0].cancel()
+    scoring_pool.close()
+
+    scores = [score for pair in await asyncio.gather(*tasks[1:]) for score in pair]
+    assert scores == pytest.approx(bank.predict_scores()["score"][2:400].to_list(), 1e-5)
+
+
+async def test_ids_that_are_normalized_together_get_their_own_keys_and_errors():
+    columns = {role: role for role in ("account_bank", "src_bank", "dst_bank")}
+    options = TableOptions(columns=columns, id_matching="loose")
+    normalizer = IdNormalizer(options)
+    requests = [[f"A/0{index}-x", f"b/{index}"][: 1 + index % 2] for index in range(20)]
+    expected = [compute_requested_keys(pl.Series(ids), options)[1].tolist() for ids in requests]
+
+    for invalid_requests in ([], [["without a bank"]]):
+        results = await asyncio.gather(
+            *map(normalizer.compute_keys, requests + invalid_requests), return_exceptions=True
+        )
+        assert [keys.tolist() for keys in results[:20]] == expected
+    assert isinstance(results[20], InputError) and "BANK/ID" in str(results[20])
+
+
+async def test_respelled_id_is_scored_as_the_account_that_a_file_would_name(bank, start_server):
+    async with start_server() as session:
+        await wait_for_reply(session, model_version=1)
+        replies = [
+            (await send_request(session, "/v1/payments/score", PAYMENT | {"dst": dst}))[1]
+            for dst in (9, '="9"')
+        ]
+
+    assert [len(each["scores"]) for each in replies] == [2, 2]
+    assert replies[0]["scores"][1]["score"] == replies[1]["scores"][1]["score"]
 
 
 async def test_server_follows_a_pin_and_answers_through_a_rebuild(bank, start_server):

@@ -109,10 +109,15 @@ def resolve_account_ids(
     """
     _, nodes = find_requested_nodes(graph, ids := [*account_ids], options)
     rows = np.where(nodes >= 0, graph.account_rows[nodes], -1).astype(np.int64)
-    if unknown_ids := [str(ids[index]).strip() for index in np.flatnonzero(rows < 0)]:
+    check_account_rows(graph, ids, rows)
+    return rows
+
+
+def check_account_rows(graph: Graph, ids: Sequence[str | int], rows: AccountRows) -> None:
+    """Raise `UnknownAccountError` if the row of any of `ids` is -1."""
+    if unknown_ids := [str(ids[index]).strip() for index in np.flatnonzero(rows < 0).tolist()]:
         raise UnknownAccountError(
             f"snapshot {graph.snapshot} of the accounts table lacks {len(unknown_ids)} of the "
             f"requested ids: {', '.join(map(repr, unknown_ids[:_MAX_LISTED_ID_COUNT]))}. A "
             "counterparty at another bank has no score."
         )
-    return rows

@@ -26,7 +26,7 @@ class ServingSettings(Message, frozen=True, kw_only=True):
     log_file: str | None = None
     """Gets one JSON line for each reply with scores."""
     workers: Annotated[int, Meta(ge=1, le=64)] | None = None
-    """The number of processes. None is three quarters of the cores, and at most 6."""
+    """The number of threads that compute scores. None is one per core."""
 
     def __post_init__(self) -> None:
         self.parse_address()

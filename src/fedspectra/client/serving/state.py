@@ -17,13 +17,9 @@ from fedspectra.client.scored_graphs import ScoredGraphs
 from fedspectra.client.scoring.epochs import EpochStore
 from fedspectra.client.scoring.gate import VersionGate
 from fedspectra.client.scoring.scorer import AccountScorer
-from fedspectra.client.serving.queries import (
-    Query,
-    create_account_query,
-    create_payment_query,
-    score_queries,
-)
-from fedspectra.client.serving.schema import Payment
+from fedspectra.client.serving.ids import find_ids
+from fedspectra.client.serving.pool import load_pool_kernel
+from fedspectra.client.serving.queries import Query, score_queries
 from fedspectra.graph.version import Graph
 from fedspectra.learning.payments import PaymentPredictor
 from fedspectra.learning.window import Window, estimate_window
@@ -116,21 +112,15 @@ class StateFollower:
         return state
 
     def _warm_up_state(self, state: ServingState) -> None:
-        """Build the graph's indexes and load the kernels, which no request should wait for.
-
-        Numba compiles a kernel for each memory layout, and one payment has another than a batch.
-        """
-        graph = state.graph
+        """Build the graph's indexes and load the kernels, which no request should wait for."""
+        graph, options = state.graph, self._options
         rows = np.linspace(0, graph.account_count - 1, _WARM_UP_COUNT, dtype=np.int64)
-        ids, nodes = graph.read_account_ids(rows[:1]), graph.account_nodes[rows]
-        queries = [
-            Query([], [row], (node, graph.node_count))
-            for row, node in zip(rows, nodes, strict=True)
-        ]
-        score_queries(state.predictor, queries)
+        ids = graph.read_account_ids(rows[:1]).cast(pl.String)
+        find_ids(graph, ids.to_list())
+        load_pool_kernel(state.predictor)
+        if self.current is None or state.predictor.weights is None:
+            payment_nodes = graph.account_nodes[0], graph.node_count
+            score_queries(state.predictor, [Query([], [0], payment_nodes)])
         if self.current is None:
-            query = create_payment_query(graph, None, Payment(ids[0], ids[0]), self._options)
-            score_queries(state.predictor, [query])
             state.scorer.score_rows(rows)
-            compute_requested_keys(ids.cast(pl.String), self._options)
-        create_account_query(graph, [ids[0]], self._options)
+            compute_requested_keys(ids, options)
