@@ -70,3 +70,26 @@ an append that was compacted before the client saw it. The Iceberg case is untes
 
 The files are still read. Only reasoned: the ingest could keep the stored parts that a compaction replaces. But `PartReader` reads text ids from a
 stored part's file, which VACUUM deletes. The store must instead rename those rows' parts, and a compaction can reorder rows.
+
+## A repeatable comparison, and malformed database rows
+`benchmarks.sources` alternates the library, a read and an ingest. Its library side now ends with typed columns, as ours does. The earlier
+Kafka baseline only fetched bytes, so the share of the library's speed rose without any gain. At a load of about 20 on 32 cores:
+
+| Seconds | Library | Read | Ingest | Share of the library's speed |
+|---|---|---|---|---|
+| S3, 100 large parts | 0.32, 0.36, 0.28 | 0.48, 0.57, 0.55 | 1.25, 1.31, 1.15 | 58% |
+| S3, 1,000 small parts | 1.12, 0.96, 1.25 | 4.9, 4.4, 4.5 | 1.98, 2.07, 2.11 | 25%; the ingest 54% |
+| PostgreSQL | 2.94, 2.82, 2.99 | 3.2, 3.3, 3.2 | 3.5, 3.5, 4.0 | 91% |
+| Kafka | 1.46, 1.22, 0.92 | 2.4, 2.4, 2.2 | 2.5, 2.7, 2.5 | 52% |
+
+| Attempt | Result |
+|---|---|
+| Open an object with its listed size, without a HEAD request | Kept: two requests per object instead of three. Its gain is within the noise: the shares before it were 65% and 36%, at twice the load and with 2,000 small parts |
+| Drop the HEAD request after a download | Rejected unbuilt: a CSV object that grew after the listing would be read cut off at its old size |
+| `map(Message.offset, ...)` for Kafka's positions | 2.09 and 2.24 s against 2.14 and 2.25 s. Reverted |
+
+Kafka's profile is flat. Beyond the library's 3.5 microseconds per record, checking that a value is one JSON object, reading its position and
+time, validating the rows and writing the spool take 2.7, and each serves a promise. The largest bank's 250 records a second use 0.2% of a core.
+
+One invalid row had set aside a whole part of a database's spool, up to 64 MB. Kafka's bisection now serves both. The refused rows stay in the
+spool as a part that is not listed, so the comparison with the table finds nothing missing, and a corrected row needs no rule of its own.

@@ -29,7 +29,7 @@ def open_source(location: Path | Url, options: TableOptions) -> Source:
         _require_extra(location, "postgresql", "psycopg")
         from fedspectra.tables.sources.postgresql import PostgresSource
 
-        return PostgresSource(location)
+        return PostgresSource(location, options)
     if location.scheme == "kafka":
         _require_extra(location, "kafka", "confluent_kafka")
         from fedspectra.tables.sources.kafka import KafkaSource

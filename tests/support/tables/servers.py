@@ -11,9 +11,11 @@ import tempfile
 import time
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
+from unittest.mock import patch
 
 import psycopg
 import rattler
+from pyarrow import fs
 
 
 def find_program(name, conda_package):
@@ -95,3 +97,30 @@ def create_postgresql():
         command = [initdb, "-D", "data", "-U", "postgres", "-A", "trust", "-E", "UTF8", "--no-sync"]
         subprocess.run(command, user=user, cwd=directory, check=True, stdout=subprocess.DEVNULL)
         yield run_instance
+
+
+@contextmanager
+def run_seaweedfs(directory):
+    """Yield a client of a new S3 server with the bucket "bank", and set the AWS variables to it."""
+    names = [f"{a}.port{b}" for a in ("s3", "master", "volume", "filer") for b in ("", ".grpc")]
+    ports = find_free_ports(len(names))
+    command = [find_program("weed", "seaweedfs>=4.18"), "server", "-s3", f"-dir={directory}"]
+    command += ["-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-master.telemetry=false"]
+    command += ["-s3.port.iceberg=0", "-volume.max=30", "-master.volumeSizeLimitMB=256"]
+    command += ["-master.peers=none", "-filer.localSocket=filer", "-s3.localSocket=s3"]
+    command += [f"-{name}={port}" for name, port in zip(names, ports, strict=True)]
+    environment = {
+        "AWS_ENDPOINT_URL": (endpoint := f"http://127.0.0.1:{ports[0]}"),
+        "AWS_REGION": "us-east-1",
+        "AWS_ACCESS_KEY_ID": "test",
+        "AWS_SECRET_ACCESS_KEY": "test-secret",
+        "AWS_EC2_METADATA_DISABLED": "true",
+        "AWS_CONFIG_FILE": os.devnull,
+        "AWS_SHARED_CREDENTIALS_FILE": os.devnull,
+    }
+    with patch.dict(os.environ, environment):
+        client = fs.S3FileSystem(endpoint_override=endpoint, allow_bucket_creation=True)
+        with run_server(
+            command, directory / "log", lambda: client.create_dir("bank"), cwd=directory
+        ):
+            yield client

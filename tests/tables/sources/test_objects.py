@@ -9,7 +9,6 @@ import polars as pl
 import pytest
 from deltalake import DeltaTable, write_deltalake
 from msgspec.structs import replace
-from pyarrow import fs
 from pyiceberg.catalog import load_catalog
 
 from fedspectra.client.config import load_client_config
@@ -18,36 +17,13 @@ from fedspectra.protocol.errors import InputError
 from fedspectra.tables import list_location, list_parts, parse_url
 from fedspectra.tables.sources import objects
 from tests.support.guides import ingest_documented_source
-from tests.support.tables.servers import find_free_ports, find_program, run_server
+from tests.support.tables.servers import find_free_ports, run_seaweedfs
 
 
 @pytest.fixture(scope="module")
 def server(tmp_path_factory):
-    directory = tmp_path_factory.mktemp("seaweedfs")
-    names = [f"{a}.port{b}" for a in ("s3", "master", "volume", "filer") for b in ("", ".grpc")]
-    ports = find_free_ports(len(names))
-    command = [find_program("weed", "seaweedfs>=4.18"), "server", "-s3", f"-dir={directory}"]
-    command += ["-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-master.telemetry=false"]
-    command += ["-s3.port.iceberg=0", "-volume.max=30", "-master.volumeSizeLimitMB=256"]
-    command += ["-master.peers=none", "-filer.localSocket=filer", "-s3.localSocket=s3"]
-    command += [f"-{name}={port}" for name, port in zip(names, ports, strict=True)]
-    environment = {
-        "AWS_ENDPOINT_URL": (endpoint := f"http://127.0.0.1:{ports[0]}"),
-        "AWS_REGION": "us-east-1",
-        "AWS_ACCESS_KEY_ID": "test",
-        "AWS_SECRET_ACCESS_KEY": "test-secret",
-        "AWS_EC2_METADATA_DISABLED": "true",
-        "AWS_CONFIG_FILE": os.devnull,
-        "AWS_SHARED_CREDENTIALS_FILE": os.devnull,
-    }
-    with pytest.MonkeyPatch.context() as patch:
-        for name, value in environment.items():
-            patch.setenv(name, value)
-        client = fs.S3FileSystem(endpoint_override=endpoint, allow_bucket_creation=True)
-        with run_server(
-            command, directory / "log", lambda: client.create_dir("bank"), cwd=directory
-        ):
-            yield client
+    with run_seaweedfs(tmp_path_factory.mktemp("seaweedfs")) as client:
+        yield client
 
 
 class Bank:

@@ -11,7 +11,7 @@ import pytest
 from fedspectra.client.config import load_client_config
 from fedspectra.graph.store import GraphStore
 from fedspectra.protocol.errors import InputError
-from fedspectra.tables import list_parts, parse_url
+from fedspectra.tables import TableOptions, list_location, list_parts, parse_url
 from fedspectra.tables.sources import postgresql_table, spool
 from tests.support.guides import ingest_documented_source
 from tests.support.tables.servers import create_postgresql
@@ -154,6 +154,36 @@ def test_each_committed_row_is_read_once_after_a_server_crash_during_a_read(tmp_
         database.execute(insert(60_001, 60_001))
         assert database.read_ids() == [*range(1, 60_002)]
         assert database.list_parts("table=payments&cursor=id")[0] == first_part
+
+
+@pytest.mark.parametrize("cursor", ["id", ""])
+def test_malformed_rows_are_counted_until_they_are_corrected(database, cursor):
+    database.execute("; ".join([INSERT] * 9))
+    database.execute("UPDATE payments SET src = NULL, dst = NULL WHERE id IN (3, 9)")
+    query = f"table=payments&cursor={cursor}&refresh_seconds=1e-6"
+    url = parse_url(f"{database.url}?interval_seconds=0&{query}", database.directory)
+    for malformed_ids in ([3, 9], [3, 9], [9], []):
+        condition = f"id <> ALL(ARRAY{malformed_ids}::int[])"
+        database.execute(f"UPDATE payments SET src = '1', dst = '2' WHERE {condition}")
+        assert database.read_ids(query) == [i for i in range(1, 10) if i not in malformed_ids]
+        skipped = list_location(url, TableOptions()).skipped
+        assert sum(int(name.split()[0]) for name, _ in skipped) == len(malformed_ids)
+        assert all('column "src"' in reason for _, reason in skipped), skipped
+
+
+def test_malformed_row_is_read_once_the_options_fit_it(database, tmp_path):
+    database.execute(
+        f"{INSERT}; CREATE TABLE accounts AS SELECT * FROM (VALUES (1, '0'), (2, '1'), (3, '0'), "
+        "(4, '0'), (5, 'mule'), (6, '0'), (7, 'other')) AS t (account_id, label)"
+    )
+    store = GraphStore(tmp_path / "graphs")
+    for option, account_count in (("", 5), ("label_values = { mule = 1 }", 6)):
+        (tmp_path / "bank.toml").write_text(
+            f'[input]\naccounts = "{database.url}?table=accounts&interval_seconds=0"\n'
+            f'transfers = "{database.url}?table=payments&cursor=id"\n{option}'
+        )
+        graph = store.ingest(load_client_config(tmp_path / "bank.toml").source)
+        assert (graph.account_count, store.read_problems()) == (account_count, ())
 
 
 def test_lost_part_or_new_column_rebuilds_the_spool(database):

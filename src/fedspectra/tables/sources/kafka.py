@@ -8,12 +8,9 @@ group, so no rebalance concerns it.
 import logging
 import math
 import os
-import tempfile
 import time
 from collections.abc import Iterator
-from contextlib import closing, suppress
-from functools import partial
-from pathlib import Path
+from contextlib import closing
 from typing import Any
 
 import numpy as np
@@ -23,12 +20,11 @@ from msgspec.structs import replace
 
 from fedspectra.arrays import UInt64Array
 from fedspectra.protocol.errors import InputError
-from fedspectra.tables.context import AmbiguityError
 from fedspectra.tables.keys import compute_node_keys
 from fedspectra.tables.parts import Listing, SkippedFile
-from fedspectra.tables.reader import iter_account_parts, iter_transfers
-from fedspectra.tables.source import BankSource, TableOptions
-from fedspectra.tables.sources.kafka_records import decode_records, find_invalid_rows
+from fedspectra.tables.source import TableOptions
+from fedspectra.tables.sources.kafka_records import decode_records
+from fedspectra.tables.sources.malformed_rows import RowChecker
 from fedspectra.tables.sources.spool import Spool, lock_spool
 from fedspectra.tables.urls import Url
 
@@ -89,8 +85,12 @@ class KafkaSource:
         erased_count = 0
         with lock_spool(self._url.spool_directory, str(self._url)) as spool:
             self._check_spool(spool)
+            checker = RowChecker(self._url, self._options, spool.directory)
             for name in spool.record.parts:
-                batches = self._iter_ids(spool.directory / name)
+                batches = (
+                    ids.select(pl.all().cast(pl.String).fill_null(""))
+                    for ids in checker.iter_ids(spool.directory / name)
+                )
                 is_erased = np.concatenate(
                     [np.isin([*map(compute_node_keys, ids)], keys).any(axis=0) for ids in batches]
                 )
@@ -176,7 +176,8 @@ class KafkaSource:
         time_ms = pl.col("time").clip(upper_bound=int(1000 * time.time()))
         positions = positions.with_columns(time_ms.cum_max().over("partition"))
         rows, indices = decode_records([each.value() or b"" for each in messages], state.columns)
-        is_invalid = pl.row_index().is_in(find_invalid_rows(rows, partial(self._is_valid, spool)))
+        checker = RowChecker(self._url, self._options, spool.directory)
+        is_invalid = pl.row_index().is_in(checker.find_malformed_rows(rows))
         accepted = positions[indices].remove(is_invalid) if indices else positions.clear()
         if len(accepted):
             order = accepted.select(pl.arg_sort_by("time", "index")).to_series()
@@ -191,28 +192,6 @@ class KafkaSource:
         latest = positions.group_by("partition").agg(pl.max("offset") + 1, pl.max("time"))
         state.offsets |= dict(latest.select("partition", "offset").rows())
         return dict(latest.select("partition", "time").rows())
-
-    def _is_valid(self, spool: Spool, rows: pl.DataFrame) -> bool:
-        """Return whether the reader accepts `rows` as a part of `spool`."""
-        with tempfile.NamedTemporaryFile(suffix=".parquet", dir=spool.directory) as file:
-            rows.write_parquet(file.name, compression="uncompressed", statistics=False)
-            try:
-                with suppress(AmbiguityError):  # Other parts can determine the format.
-                    for _ in self._iter_ids(Path(file.name)):
-                        pass
-            except InputError:
-                return False
-        return True
-
-    def _iter_ids(self, path: Path) -> Iterator[pl.DataFrame]:
-        """Yield the columns of account ids in the part at `path`, as text and in batches."""
-        location = self._options.transfers if isinstance(self._options, BankSource) else self._url
-        if self._url in (location if isinstance(location, tuple) else (location,)):
-            frames, roles = iter_transfers(path, self._options), ["src", "dst"]
-        else:
-            options = replace(self._options, features=(), account_updates=True)
-            frames, roles = iter_account_parts([path], options), ["account_id"]
-        return (frame.select(pl.col(roles).cast(pl.String).fill_null("")) for frame in frames)
 
 
 def _iter_batches(consumer: Any, end_offsets: dict[int, int]) -> Iterator[list[Any]]:

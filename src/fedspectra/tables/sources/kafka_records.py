@@ -1,12 +1,10 @@
-"""Converts JSON records to rows, and finds the malformed ones."""
+"""Converts JSON records to rows."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 
 import msgspec
 import polars as pl
 
-_MAX_INVALID_ROW_COUNT = 100
-"""More invalid rows in one part are a fault of the feed or of the options."""
 _DECODER = msgspec.json.Decoder(dict[str, object])
 
 
@@ -31,24 +29,3 @@ def decode_records(
         return pl.DataFrame(), []
     lines = b"\n".join([values[index].replace(b"\n", b" ") for index in indices])
     return pl.read_ndjson(lines, schema=dict.fromkeys(columns, pl.String)), indices
-
-
-def find_invalid_rows(rows: pl.DataFrame, is_valid: Callable[[pl.DataFrame], bool]) -> list[int]:
-    """Return the indices of the `rows` that `is_valid` refuses by themselves, by bisection.
-
-    The result is empty if those are many or half of all. The reader then reports the whole part,
-    whose rows stay in the spool until the options fit them.
-    """
-    invalid: list[int] = []
-    ranges = [(0, len(rows))]
-    while ranges:
-        start, stop = ranges.pop()
-        if start == stop or is_valid(rows[start:stop]):
-            continue
-        if stop - start > 1:
-            ranges += [(middle := (start + stop) // 2, stop), (start, middle)]
-            continue
-        invalid.append(start)
-        if len(invalid) > _MAX_INVALID_ROW_COUNT or 2 * len(invalid) >= len(rows):
-            return []
-    return invalid

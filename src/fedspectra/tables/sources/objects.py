@@ -11,7 +11,7 @@ from contextlib import contextmanager
 from functools import lru_cache
 
 import pyarrow as pa
-from pyarrow import fs
+from pyarrow import dataset, fs
 
 from fedspectra.protocol.errors import IncompleteFileError, InputError
 from fedspectra.tables.parts import Listing, Part
@@ -136,7 +136,9 @@ class ObjectPart(Part, frozen=True):
             remaining_seconds = int(self.revision.rpartition(":")[2]) + 1 - time.time()
             time.sleep(min(max(remaining_seconds, 0), 1))
         with self._translate_errors():
-            return _get_file_system().open_input_file(self.name.removeprefix(_SCHEME))
+            # With the size, opening needs no HEAD request. A fragment opens any format's bytes.
+            path, parquet = self.name.removeprefix(_SCHEME), dataset.ParquetFileFormat()
+            return parquet.make_fragment(path, _get_file_system(), file_size=self.size).open()
 
     def _check_revision(self) -> None:
         with self._translate_errors():

@@ -9,10 +9,13 @@ from bisect import bisect_right
 
 import polars as pl
 import psycopg
+from msgspec.structs import replace
 from psycopg.conninfo import make_conninfo
 
 from fedspectra.protocol.errors import InputError, locate_input_errors
-from fedspectra.tables.parts import Listing
+from fedspectra.tables.parts import Listing, SkippedFile
+from fedspectra.tables.source import TableOptions, encode_options
+from fedspectra.tables.sources.malformed_rows import RowChecker
 from fedspectra.tables.sources.postgresql_table import CursorRange, PostgresTable
 from fedspectra.tables.sources.spool import Spool, lock_spool
 from fedspectra.tables.urls import Url
@@ -29,7 +32,8 @@ _CONNECTION_DEFAULTS = {
 class PostgresSource:
     """`url` is libpq's, plus `table`, `cursor`, `interval_seconds` and `refresh_seconds`."""
 
-    def __init__(self, url: Url) -> None:
+    def __init__(self, url: Url, options: TableOptions) -> None:
+        self._url, self._options = url, options
         address, parameters = url.split_query()
         self._table_name, self._cursor = parameters.pop("table", ""), parameters.pop("cursor", "")
         self._name, self._spool_root = f"{url}, table {self._table_name}", url.spool_directory
@@ -53,13 +57,13 @@ class PostgresSource:
             with lock_spool(self._spool_root, f"{self._name} {self._cursor}") as spool:
                 if not 0 <= time.time() - spool.record.updated_at < self._interval:
                     self._update_spool(spool)
-                return Listing(spool.list_parts())
+                return Listing(spool.list_parts(), self._list_malformed_rows(spool))
         except (psycopg.Error, OSError) as error:
             cause = str(error).strip().partition("\n")[0]
             raise InputError(f"{self._name}: cannot read the table ({cause}).") from None
 
     def _update_spool(self, spool: Spool) -> None:
-        started_at = time.time()
+        started_at, known_names = time.time(), {*spool.record.parts}
         with psycopg.connect(self._conninfo) as connection, locate_input_errors(self._name):
             table = PostgresTable(connection, self._table_name, self._cursor)
             if (schema := repr(table.column_types)) != spool.record.schema:
@@ -69,8 +73,43 @@ class PostgresSource:
                 _Mirror(table, spool, self._cursor).update_ranges(share)
             else:
                 _replace_rows(table, spool)
+        self._separate_malformed_rows(spool, known_names)
         spool.record.updated_at = started_at
         spool.commit()
+
+    def _separate_malformed_rows(self, spool: Spool, known_names: set[str]) -> None:
+        """Move the malformed rows of the parts that are not in `known_names` to parts of their own.
+
+        The comparisons with the table include those, so a corrected row is read like any other.
+        """
+        checker = RowChecker(self._url, self._options, spool.directory)
+        has_new_options = (options := encode_options(self._options)) != spool.record.options
+        spool.record.options = options
+        for name, part in [*spool.record.parts.items()]:
+            if part.malformed_count and has_new_options:
+                rows = spool.read_part(name)
+                indices = checker.find_malformed_rows(rows, len(rows))
+            elif name not in known_names and checker.find_error(spool.directory / name):
+                indices = checker.find_malformed_rows(rows := spool.read_part(name))
+            else:
+                continue
+            if len(indices) == part.malformed_count:
+                continue
+            del spool.record.parts[name]
+            if len(indices) < len(rows):
+                kept = rows.remove(pl.row_index().is_in(indices))
+                spool.add_part(kept, part.min_cursor, part.max_cursor)
+            if indices:
+                spool.add_part(rows[indices], part.min_cursor, part.max_cursor, len(indices))
+
+    def _list_malformed_rows(self, spool: Spool) -> list[SkippedFile]:
+        parts = {name: part for name, part in spool.record.parts.items() if part.malformed_count}
+        if not parts:
+            return []
+        count = sum(part.malformed_count for part in parts.values())
+        checker = RowChecker(self._url, self._options, spool.directory)
+        error = checker.find_error(spool.directory / max(parts))
+        return [SkippedFile(f"{count:,} rows of {self._name}", f"malformed, such as {error}")]
 
 
 def _replace_rows(table: PostgresTable, spool: Spool) -> None:
@@ -130,6 +169,8 @@ class _Mirror:
                 )
                 if len(kept):
                     self._spool.write_part(name, kept)
+                    if (part := self._record.parts[name]).malformed_count:
+                        self._record.parts[name] = replace(part, malformed_count=len(kept))
                 else:
                     del self._record.parts[name]
         if len(missing):

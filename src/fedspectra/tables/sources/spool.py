@@ -25,6 +25,8 @@ _LOCK_NAME = "lock"
 class SpooledPart(msgspec.Struct, frozen=True, array_like=True):
     min_cursor: int
     max_cursor: int
+    malformed_count: int = 0
+    """If it is not 0, the part has only these rows, which the reader refuses, and is not listed."""
 
 
 class TopicState(msgspec.Struct):
@@ -46,6 +48,8 @@ class SpoolRecord(msgspec.Struct):
     format_version: Literal[1] = 1
     schema: str = ""
     """Identifies the source's columns."""
+    options: str = ""
+    """Those under which the malformed rows were found."""
     parts: dict[str, SpooledPart] = {}
     """By file name, in the order of their creation."""
     part_count: int = 0
@@ -82,18 +86,21 @@ class Spool:
         self.record = SpoolRecord(schema=schema, part_count=self.record.part_count)
 
     def list_parts(self) -> list[Part]:
-        return [stat_part(f"{self.directory}/{name}") for name in self.record.parts]
+        names = (name for name, part in self.record.parts.items() if not part.malformed_count)
+        return [stat_part(f"{self.directory}/{name}") for name in names]
 
     @staticmethod
     def get_part_number(part: Part) -> int:
         """Return the number of one of `list_parts`, which increases with each `add_part`."""
         return int(part.relative_name.removeprefix("part-").removesuffix(".parquet"))
 
-    def add_part(self, rows: pl.DataFrame, min_cursor: int = 0, max_cursor: int = 0) -> None:
+    def add_part(
+        self, rows: pl.DataFrame, min_cursor: int = 0, max_cursor: int = 0, malformed_count: int = 0
+    ) -> None:
         """Write a part that counts from the next `commit` on."""
         self.record.part_count += 1
         self.write_part(name := f"part-{self.record.part_count:09}.parquet", rows)
-        self.record.parts[name] = SpooledPart(min_cursor, max_cursor)
+        self.record.parts[name] = SpooledPart(min_cursor, max_cursor, malformed_count)
 
     def write_part(self, name: str, rows: pl.DataFrame) -> None:
         path = self.directory / name
