@@ -11,7 +11,7 @@ from fedspectra.client.scoring.gate import VersionGate
 from fedspectra.client.scoring.scorer import AccountScorer
 from fedspectra.protocol.manifest import summarize_validation
 
-WRONG_LEARNING_RATE = 0.2
+WRONG_LEARNING_RATE, SOUND_LEARNING_RATE = 0.2, 0.015
 _WRONG_ROUND_COUNT = 20
 _ALERT_THRESHOLD = 0.5
 
@@ -37,7 +37,11 @@ def measure_gate(
     consortium: Consortium, round_count: int, onsets: tuple[int, ...]
 ) -> dict[str, object]:
     """Return the healthy versions that banks hold back, and the alerts of each bank before the
-    wrong rate from each of `onsets` with the fewest after it."""
+    wrong rate from each of `onsets` with the fewest after it.
+
+    The last onset also tries a sound rate.
+    """
+    sound_results: list[tuple[bool, int]] = []
     held_count, cases, auprcs, wrong_auprcs = 0, [], [], []
     with tempfile.TemporaryDirectory() as name:
         directory = Path(name)
@@ -45,6 +49,11 @@ def measure_gate(
             results = _run_round(consortium, directory / "healthy")
             held_count += sum(is_held for is_held, _ in results)
             auprcs.append(summarize_validation(consortium.contributors).auprc)
+            if version == onsets[-1]:
+                shutil.copytree(directory / "healthy", directory / "sound")
+                branch = consortium.create_branch(learning_rate=SOUND_LEARNING_RATE)
+                for _ in range(_WRONG_ROUND_COUNT):
+                    sound_results += _run_round(branch, directory / "sound")
             if version in onsets:
                 shutil.copytree(directory / "healthy", branch_directory := directory / str(version))
                 branch, later = consortium.create_branch(learning_rate=WRONG_LEARNING_RATE), []
@@ -60,6 +69,8 @@ def measure_gate(
     return {
         "healthy_versions": round_count * len(consortium.graphs),
         "held_versions": held_count,
+        "versions_with_sound_rate": len(sound_results),
+        "held_with_sound_rate": sum(is_held for is_held, _ in sound_results),
         "halved_cases": sum(2 * fewest <= before for before, fewest in cases if before),
         "alerts_before_and_fewest": cases,
         "validation_auprc": auprcs,

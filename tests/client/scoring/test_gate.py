@@ -90,7 +90,8 @@ def test_few_alerts_may_halve_unless_the_consortiums_validation_has_fallen(
 
     assert "it scores 2 of 5,000 tested accounts above 0.5, against 4" in held.hold_message
     faster = Policy(model=POLICY.model, training=TrainingSpec(local_steps=1, learning_rate=0.2))
-    assert select_version(42, policy=faster, published_auprcs=(0.4,)).hold_message
+    for auprcs in ((0.4,), (0.4,) * 20):
+        assert select_version(42, policy=faster, published_auprcs=auprcs).hold_message
     assert select_version(42, published_auprcs=(0.4, 0.3, 0.4)).model_version.version == 42
 
 

@@ -34,7 +34,6 @@ logger = logging.getLogger(__name__)
 _ACCEPTED, _PINNED = "accepted.bin", "pinned.bin"
 _REFERENCES = ("lowest-loss.bin", "most-alerts.bin")
 _MIN_VALIDATION_FACTOR = 0.6
-_MIN_VALIDATION_COUNT = 5
 _FIRST_REFERENCE_VERSION = 15
 """The alerts of earlier versions halve and double in healthy training. That also applies to a new
 network for as many versions."""
@@ -147,7 +146,7 @@ class VersionGate:
         references = [
             self._load_applicable_version(name, graph) or accepted for name in _REFERENCES
         ]
-        is_suspect = _is_suspect(latest, references)
+        is_suspect = _is_suspect(latest, *references)
         references += [accepted] * is_suspect
         epochs += (self._epochs.get_epoch(graph, examples, each) for each in references)
         candidate, lowest_loss, most_alerts, *serving = assess_epochs(graph, examples, epochs)
@@ -180,15 +179,12 @@ def _can_apply(model_version: ModelVersion, graph: Graph) -> bool:
     return {*model.feature_names} <= {*graph.feature_names} and is_installed(model.architecture)
 
 
-def _is_suspect(latest: ModelVersion, references: list[ModelVersion]) -> bool:
-    """Return whether the published validation has fallen, or is of too few versions to tell what
-    other training settings have done to it."""
-    auprcs = latest.published_auprcs
-    usual = max(min(each.published_auprcs, default=0) for each in references)
-    has_new_settings = all(each.policy.training != latest.policy.training for each in references)
-    return min(auprcs, default=1) < _MIN_VALIDATION_FACTOR * usual or (
-        has_new_settings and len(auprcs) < _MIN_VALIDATION_COUNT
-    )
+def _is_suspect(latest: ModelVersion, lowest_loss: ModelVersion, most_alerts: ModelVersion) -> bool:
+    """Return whether the published validation has fallen, or no version with the training settings
+    of `latest` has yet had as many alerts as those with the earlier settings."""
+    usual = max(min(each.published_auprcs, default=0) for each in (lowest_loss, most_alerts))
+    has_fallen = min(latest.published_auprcs, default=1) < _MIN_VALIDATION_FACTOR * usual
+    return has_fallen or latest.policy.training != most_alerts.policy.training
 
 
 def _is_unconditional(latest: ModelVersion, accepted: ModelVersion) -> bool:
