@@ -10,6 +10,7 @@ from fedspectra.coordinator.rounds.sealing import can_seal
 from fedspectra.operator.verification import verify_replica
 from fedspectra.protocol.errors import InputError
 from fedspectra.protocol.wire import RejectedError
+from tests.support.client.participant import Bank
 from tests.support.coordinator.cluster import run_cluster
 from tests.support.coordinator.restore.steps import (
     back_up,
@@ -103,6 +104,19 @@ async def test_running_client_follows_the_versions_and_contributes_again(tmp_pat
         assert chain.entries["bank-0"].version <= last_version
         await operator.set_suspension("bank-0", is_suspended=False)
         await wait_until(lambda: chain.entries["bank-0"].version > later_version)
+
+
+async def test_suspended_client_gets_each_version(tmp_path):
+    async with (
+        run_cluster(tmp_path, {"a": 1, "b": 1}) as cluster,
+        open_operator(cluster) as operator,
+    ):
+        await operator.set_suspension("b", is_suspended=True)
+        async with (bank := Bank(cluster, "b")).run():
+            await wait_until(lambda: bank.versions)
+            for version in range(1, 4):
+                await cluster.run_round(version - 1, "a")
+                await wait_until(lambda v=version: bank.observed_versions[-1].version == v)
 
 
 async def test_resumed_client_joins_the_round_that_refused_it(tmp_path, monkeypatch, caplog):

@@ -272,6 +272,8 @@ class Participant:
                 download = await self._wait_for_commit(error.round, observe_version)
                 if error.code == "conflict" or self.is_standby:
                     return download
+                if observe_version:  # A suspended bank stays in this loop for many rounds.
+                    observe_version(await self._add_average(download))
             else:
                 return await self._wait_for_commit(receipt.round, observe_version)
 

@@ -9,10 +9,11 @@ from tests.support.coordinator.cluster import create_update
 
 
 class Bank:
-    """A participant that records the versions that it trains on."""
+    """A participant that records the versions that it trains on, and those that it observes."""
 
     def __init__(self, cluster, name, value=1.0):
         self.versions = []
+        self.observed_versions = []
         self.trained_at = []
         self.update = create_update(value)
         self.kit_directory = cluster.get_kit_directory(name)
@@ -26,7 +27,9 @@ class Bank:
     @contextlib.asynccontextmanager
     async def run(self):
         participant = Participant(self.kit_directory, self.state_directory)
-        task = asyncio.create_task(participant.run(self.produce_update))
+        task = asyncio.create_task(
+            participant.run(self.produce_update, self.observed_versions.append)
+        )
         try:
             yield task
         finally:
