@@ -1,3 +1,5 @@
+import copy
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -44,6 +46,18 @@ def test_every_example_survives_a_change_of_the_model_and_a_return(tmp_path, mod
         parameters = create_initial_parameters(each, 0)
         result = train_update(graph, parameters, each, TrainingSpec(local_steps=1), 0, changed)
         assert result.delta["network.encoder.weight"].any()
+
+
+def test_labels_that_arrive_with_an_added_feature_get_their_examples():
+    previous, examples = replay_weeks(63)
+    graph, expected = replay_weeks(70)
+    previous = copy.copy(previous)
+    previous.feature_names = tuple(name.replace("risk", "other") for name in previous.feature_names)
+
+    changed = advance_examples(examples, graph, previous, MODEL)
+
+    assert {*list_examples(changed)["key"]} == {*list_examples(expected)["key"]}
+    assert count_cases(graph, changed, MODEL) == pytest.approx(count_cases(graph, expected, MODEL))
 
 
 def test_model_with_fewer_classes_keeps_the_times_of_the_other_labels():

@@ -12,6 +12,7 @@ from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field, replace
 from typing import Annotated, Any
 
+import msgspec
 import numpy as np
 from msgspec import Meta
 from numpy.typing import NDArray
@@ -232,7 +233,10 @@ def advance_examples(
         assert own_log.window is not None
         labels = read_bank_labels(snapshot, model.class_count, own_log)
         recorded_at = origin.snapshot_times.get(snapshot.snapshot, 0.0)
-        return ExampleSource(snapshot, own_log.window, labels, log, model, recorded_at)
+        # A snapshot from before a change of the model lacks the added features.
+        names = tuple(filter(set(snapshot.feature_names).__contains__, model.feature_names))
+        own_model = msgspec.structs.replace(model, feature_names=names)
+        return ExampleSource(snapshot, own_log.window, labels, log, own_model, recorded_at)
 
     segments, cohort_time = list(examples.segments), examples.cohort_time
     if log.window is not None and graph.account_count:
