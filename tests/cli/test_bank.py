@@ -11,12 +11,16 @@ import pytest
 import typer
 
 from fedspectra.cli import scores
+from fedspectra.cli.reconciliation import print_disagreements
 from fedspectra.client import prediction
+from fedspectra.client.config import load_client_config
 from fedspectra.client.health import Health
 from fedspectra.client.inspection import inspect_source
 from fedspectra.client.model_cache import save_model_version
+from fedspectra.client.model_features import apply_model_policy
 from fedspectra.coordinator.consortium import allocate_local_addresses, create_consortium
-from fedspectra.protocol.errors import UnavailableError
+from fedspectra.operator.certificates import write_request
+from fedspectra.protocol.errors import ConfigurationError, UnavailableError
 from fedspectra.system.locks import try_lock_state
 from tests.support.client.bank_files import BankFiles
 from tests.support.polling import TIMEOUT, wait_until
@@ -192,3 +196,15 @@ async def test_client_stops_on_sigterm_as_process_1(tmp_path, config_path):
             assert process.wait(TIMEOUT) == 128 + signal.SIGTERM
         finally:
             process.kill()
+
+
+def test_bank_without_its_returned_files_is_told_to_copy_them(tmp_path, config_path, caplog):
+    write_request(kit_directory := tmp_path / "new-kit", new_key=False)
+    config_path.write_text(config_path.read_text().replace("banks/bank", "new-kit"))
+    (tmp_path / "state").rename(tmp_path / "unused")
+
+    apply_model_policy(load_client_config(config_path))
+
+    assert f"{kit_directory} has no enrollment yet" in caplog.text
+    with pytest.raises(ConfigurationError, match=r"Send request\.pem to the operator"):
+        print_disagreements(config_path)

@@ -57,16 +57,21 @@ def acknowledge_incident(
     print(f"Acknowledged {incident_id}.")
 
 
+def find_kit_directory(path: Path) -> Path:
+    """Return `path`, or the kit that it names if it is a bank's TOML file."""
+    if not path.is_file():
+        return path
+    from fedspectra.client.config import load_client_config
+
+    return load_client_config(path).kit_directory
+
+
 async def _fetch_incidents(kit: Path, timeout: float) -> "list[IncidentReport]":
     from fedspectra.protocol.notification import IncidentReport
     from fedspectra.protocol.wire import decode_reply
     from fedspectra.transport import Transport
 
-    if kit.is_file():
-        from fedspectra.client.config import load_client_config
-
-        kit = load_client_config(kit).kit_directory
-    async with Transport(kit) as transport:
+    async with Transport(find_kit_directory(kit)) as transport:
         response = await transport.request("GET", "/v1/incidents", timeout=timeout)
     return decode_reply(response.body, list[IncidentReport])
 

@@ -8,18 +8,19 @@ from typing import Annotated
 import msgspec
 import typer
 
+from fedspectra.cli.incidents import find_kit_directory
 from fedspectra.cli.operator import DEFAULT_TIMEOUT, JsonOption, TimeoutOption
 
 
 def print_disagreements(
-    kit_directory: Annotated[Path, typer.Argument(help="Directory of the bank's start-up kit.")],
+    kit: Annotated[Path, typer.Argument(help="The bank's TOML file, or its start-up kit.")],
     as_json: JsonOption = False,
     timeout: TimeoutOption = DEFAULT_TIMEOUT,
 ) -> None:
     """Print the counterparties, directions and hours in which a flagged bank's counts disagree."""
     from fedspectra.client.disagreements import fetch_disagreements
 
-    disagreements = asyncio.run(fetch_disagreements(kit_directory, timeout))
+    disagreements = asyncio.run(fetch_disagreements(find_kit_directory(kit), timeout))
     if as_json:
         print(msgspec.json.encode(disagreements or ()).decode())
         return
@@ -35,4 +36,7 @@ def print_disagreements(
             "sends it in its next round."
         )
     elif not disagreements:
-        print("No disagreements. They are listed only while the bank is flagged.")
+        print(
+            "No disagreements. They are listed only while the bank is flagged, and with dates only "
+            "once their day is complete."
+        )

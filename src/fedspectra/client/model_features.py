@@ -9,6 +9,7 @@ from fedspectra.client.config import ClientConfig
 from fedspectra.client.downloads import VersionClient
 from fedspectra.client.model_cache import load_model_version
 from fedspectra.protocol.errors import FedspectraError
+from fedspectra.protocol.kit import KIT_FILE
 from fedspectra.protocol.policy import WeightingPolicy
 from fedspectra.protocol.update import ModelVersion
 from fedspectra.tables import BankSource
@@ -27,7 +28,9 @@ def apply_model_policy(config: ClientConfig) -> tuple[BankSource, WeightingPolic
     try:
         latest = load_model_version(config.state_directory) or asyncio.run(_fetch_version(config))
     except (FedspectraError, OSError) as error:
-        logger.warning("Not checking the features against the model's: %s", error)
+        has_joined = (config.kit_directory / KIT_FILE).exists()
+        reason = error if has_joined else f"{config.kit_directory} has no enrollment yet"
+        logger.warning("Not checking the features against the model's: %s", reason)
         return config.source, WeightingPolicy()
     policy = latest.policy
     return replace(config.source, features=policy.model.feature_names), policy.weighting

@@ -7,6 +7,7 @@ from typing import Literal, TypeVar
 
 import msgspec
 
+from fedspectra.pki.layout import REQUEST
 from fedspectra.pki.role import Role
 from fedspectra.protocol.bank_codes import normalize_bank_code
 from fedspectra.protocol.base import Digest, Message
@@ -109,9 +110,11 @@ def read_kit_file(path: Path, record_type: type[Record]) -> Record:
     try:
         return msgspec.json.decode(path.read_bytes(), type=record_type)
     except (FileNotFoundError, NotADirectoryError) as error:
+        advice = "`fedspectra init` and `fedspectra enroll` write kits."
+        if path.with_name(REQUEST).exists():
+            advice = f"Send {REQUEST} to the operator, and copy the returned files there."
         raise ConfigurationError(
-            f"{path.parent} is not a start-up kit: {path.name} is missing. "
-            "`fedspectra init` and `fedspectra enroll` write kits."
+            f"{path.parent} is not a start-up kit: {path.name} is missing. {advice}"
         ) from error
     except msgspec.DecodeError as error:
         raise ConfigurationError(f"{path}: {error}. Restore the file from the kit.") from error

@@ -98,7 +98,8 @@ def check_enrollment(
     return RejectedError(
         "forbidden",
         f"the certificate of {client_id!r} is not enrolled, or is revoked. "
-        "Ask the operator to run `fedspectra enroll`.",
+        "Ask the operator to run `fedspectra enroll`. After a revocation, that needs a request "
+        "from `fedspectra request-certificate --new-key`.",
     )
 
 
