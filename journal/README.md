@@ -112,6 +112,7 @@ later one replaced. [Targets](targets.md) has each target beside its measurement
 
 ## Reviews and leads
 
+- [A shorter manual](manual.md)
 - [A healthy bank that was enrolled again was flagged after its warm-up (lead)](lead-reenrolled-bank-flagged.md)
 - [Open cases without a diagnosis or a test](lead-unconfirmed-cases.md)
 - [Leads: detector, bank and input files](leads-bank.md)

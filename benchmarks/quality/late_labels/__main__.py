@@ -1,4 +1,4 @@
-"""Measures quality under late labels. docs/model.md has the results."""
+"""Measures quality under late labels. docs/labels.md has the results."""
 
 import argparse
 import json
