@@ -98,11 +98,6 @@ class MemberStorage:
             raise
         return msgspec.convert(list(fields.values()), ConfirmedDigest) if fields else None
 
-    def delete_confirmed_digest(self) -> None:
-        """Delete the record of `write_confirmed_digest` durably."""
-        self._digest_path.unlink(missing_ok=True)
-        sync_directory(self._digest_path.parent)
-
     def sync_data_directories(self) -> None:
         """Make the directories that etcd has created durable. etcd syncs only their files."""
         for directory in (self.data_directory.parent, self.data_directory, self._member_directory):

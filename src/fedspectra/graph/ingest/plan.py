@@ -82,10 +82,6 @@ class IngestPlan:
     def list_problems(self) -> list[InputProblem]:
         return [*self.held_tables.values(), *self.invalid_parts.values()]
 
-    def has_new_files(self, table: TableName) -> bool:
-        """Return whether `table` has a file that is neither stored nor invalid."""
-        return bool(self._compare_table(table).added_files)
-
     def has_only_compacted_transfers(self) -> bool:
         """Return whether there are new files of transfers, and compactions have written all."""
         stored_keys = {part.key for part in self.stored.transfers}
