@@ -34,6 +34,8 @@ told a bank to run the operator's commands.
 These were measured on 0.2.
 
 - Replacing a replica's key paused commits for 1.1 to 1.9 s in five runs ([method](key-replacement.md#measurements)), and once for 19 s beside a partition.
+- With 1,000 banks and a year of versions, the dashboard's overview took 0.2 s and a bank's page 1.1 s. Eight scripts that requested pages slowed a round from 1.9 to 2.0 s
+  (`python -m benchmarks.dashboard`).
 - The generator took about 0.6 GB of memory per million accounts per 28 days.
 - FedSDR's protocol: 85.9±0.5% on PubMed and 34.9±0.5% on Actor.
 
