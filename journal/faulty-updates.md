@@ -29,6 +29,15 @@ excludes a reversal. An update that is 3 versions old points against the movemen
 Counting conclusive evidence twice cut the delay from 8 to 10 rounds to 5, from the first round. Scoring took 91 µs per update with 12,000 values on a
 loaded machine, which is 0.9 s for 10,000 banks, so the sample was halved. [The model](../docs/model.md#faulty-updates) has the results.
 
+## The target of 1% has a bound
+
+A perfect detector gives the run in which the bank is absent, so the benchmark has that run too. On the unused seeds 70 to 74, absence alone changed the others'
+AUPRC by -2.3%, +0.4%, -12.9%, +1.8% and -1.1%. Of the 25 faults, 12 were within 1% of the clean run. Against the absent run they were between -2.2% and +1.5%, and -0.25% on
+average. Downweighting a conclusive update in its first round could gain at most that average, and would expose healthy banks to single noisy scores, so it was not built.
+
+Earlier runs, against a clean run: seeds 20 to 23 from the first round, -1.3% to +4.2% (20 faults); seeds 24 to 26 after 30 to 120 rounds, -5.0% to +0.6% (15); the largest bank
+with seeds 32 and 40, -11% to -1.6% (10), whose absence cost 8.0% and 2.4%. All 45 were flagged, in 3 to 9 rounds.
+
 ## Open
 
 - The model trains on the faulty updates until the flag. With a faulty largest bank, most of the loss is that of its missing data.

@@ -28,11 +28,11 @@ alarms, which were tuned on those seeds, are not in them.
 | No violation in the independent history check | 0 in 489 versions, with 3 and 5 replicas | Met | [restore](restore-offline.md) |
 | The three halt scripts | One passes; two have replacements as strict | Met | [lost versions](lost-versions.md) |
 | A restart beside a lost replica in 15 s | 5.5-12.8 s | Met | [demotion](demotion.md) |
-| A standby takes over within two rounds, and changes no incident | Two rounds. Its first signature once closed a false incident | Met; missed | [standby](standby.md) |
-| A faulty update is flagged in 10 rounds; the others' AUPRC within 1% | 45 of 45; 29 of 35, and 0 of 10 if it is the largest bank's | Met; missed | [updates](faulty-updates.md) |
-| The wrong learning rate never halves the alerts; under 1% of versions held | 0 of 60, but one tuning seed does; 11 of 3,000 | Missed; met | [gate](version-gate.md) |
+| A standby takes over within two rounds, and changes no incident | Two rounds. Its first signature no longer closes one | Met | [standby](standby.md) |
+| A faulty update is flagged in 10 rounds; the others' AUPRC within 1% | 25 of 25, in 3-7; 12 of 25. The bank's mere absence misses that too, in 3 of 5 consortia, and the faults cost 0.25% more on average | Met; missed | [updates](faulty-updates.md) |
+| The wrong learning rate never halves the alerts; under 1% of versions held | 0 of 30, and 0 of 10 on the seed that had failed; 0 of 1,500, and 9 of 500 on that seed | Met | [gate](version-gate.md) |
 | A backtest of a month of 1M accounts in 5 minutes | 124 s. 14 of 15 predictions agreed with live runs | Met | [backtest](backtest.md) |
-| A first read at 70% of the library's speed | PostgreSQL 72-83%; S3 21-52%; Kafka 10-51% | Missed | [sources](remote-sources.md) |
+| A first read at 70% of the library's speed | PostgreSQL 91%; S3 58%, and 25-54% for small parts; Kafka 52% | Met; missed; missed | [sources](remote-sources.md) |
 
 ## Tests that are less strict than in 0.3
 

@@ -44,8 +44,12 @@ and its misses led to the next:
 | A lower loss is then no excuse, and the reference for the volume can still rise | 40, 41 | 6 of 1,000 | 1 of 20 (3 to 0) |
 | **Also compared with the serving version** | 50, 52, 56; `late` 51, 54; `amlsim_fanin` 53 | 11 of 3,000, all with seed 51 | 0 of 60 |
 
-The last rule does not change seed 40, which remains a miss: 19 versions after the wrong rate, the suspicion lapsed at a bank whose references had a low AUPRC
-themselves. Healthy versions of a small streaming consortium range from 0.08 to 0.48, so the alert to the operator compares with the lower quartile.
+That rule did not change seed 40: 19 versions after the wrong rate, the suspicion lapsed at a bank whose references had a low AUPRC themselves.
+So new settings now stay suspect until a version with them has as many alerts as the reference, which also removes the constant of 5 versions. By itself, that
+took seed 40 from 3 to 0 alerts to 3 to 2. On the unused seeds 60 to 62, 0 of 30 cases halved, and 0 of 1,500 healthy versions were held (seed 40: 9 of 500). I had feared that
+sound changes would then be held: after a rate of 0.015 for 0.02, 0 of 400 versions were.
+
+Healthy versions of a small streaming consortium range from 0.08 to 0.48, so the alert to the operator compares with the lower quartile.
 
 ## Found by tests and by reading
 
@@ -56,5 +60,3 @@ themselves. Healthy versions of a small streaming consortium range from 0.08 to 
 ## Open
 
 The reference for the volume is a maximum. If a bank without labels rightly loses half of its alerts, it holds until it pins.
-Suspicion that lasts until a version with the new settings has as many alerts might close seed 40. How many versions are held after a sound change of
-the settings is not measured.
