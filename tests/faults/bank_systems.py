@@ -11,26 +11,28 @@ from fedspectra.simulation.dataset import SnapshotFiles
 
 
 class BankSystems:
-    """Writes `accounts.parquet` and `transfers/` in `directory`, and reads its `scores/`."""
+    """Writes `accounts.parquet` and `transfers/` in `directory`, and reads `local/scores/`."""
 
     def __init__(self, directory: Path, snapshots: list[SnapshotFiles]) -> None:
         self.directory, self._snapshots = directory, snapshots
         (directory / "transfers").mkdir(parents=True, exist_ok=True)
-        self._part_count = len(list(directory.glob("transfers/*.parquet")))
+        self.part_count = len(list(directory.glob("transfers/*.parquet")))
         self._scores: pl.DataFrame | None = None
 
     def export_parts(self, part_count: int) -> None:
         """Deliver the snapshots up to number `part_count`, each by atomic renames."""
-        for files in self._snapshots[self._part_count : part_count]:
+        for files in self._snapshots[self.part_count : part_count]:
             if files.accounts.parent == files.transfers.parent:
                 self._deliver_file(files.accounts, "accounts.parquet")
             self._deliver_file(files.transfers, f"transfers/{files.name}.parquet")
-            self._part_count += 1
+            self.part_count += 1
 
     def read_scores(self) -> pl.DataFrame:
         """Run the query of docs/scores.md."""
         while True:
-            paths = {path for _ in range(2) for path in self.directory.glob("scores/*.parquet")}
+            paths = {
+                path for _ in range(2) for path in self.directory.glob("local/scores/*.parquet")
+            }
             with contextlib.suppress(FileNotFoundError):
                 frames = [pl.read_parquet(path.read_bytes()) for path in paths]
                 scores = pl.concat(frames, how="vertical_relaxed")
@@ -38,7 +40,7 @@ class BankSystems:
 
     def check_scores(self) -> Iterator[str]:
         """Scores are probabilities, and none has vanished or become older since the last call."""
-        if self._scores is None and not any(self.directory.glob("scores/*.parquet")):
+        if self._scores is None and not any(self.directory.glob("local/scores/*.parquet")):
             return
         previous, self._scores = self._scores, self.read_scores()
         if not self._scores["score"].is_between(0, 1).all(ignore_nulls=False):

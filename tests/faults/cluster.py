@@ -11,6 +11,8 @@ from collections.abc import AsyncIterator, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
+import msgspec
+
 from fedspectra.coordinator.consortium import allocate_local_addresses, create_consortium
 from fedspectra.coordinator.etcd.binary import find_etcd_binary
 from fedspectra.operator.verification import verify_replica
@@ -143,6 +145,12 @@ class Cluster:
             await self.loads[-1].start()
         await self.wait_for_commits(1)
 
+    async def start_standbys(self, workload: Workload) -> None:
+        """Start one process with a second client of every bank."""
+        workload = msgspec.structs.replace(workload, is_standby=True)
+        self.loads.append(LoadProcess(self.directory, [*self.settings.account_counts], workload))
+        await self.loads[-1].start()
+
     async def recover_replicas(self) -> None:
         """Heal the network, start the processes, and wait until all replicas are ready."""
         self.network.unblock_links()
@@ -158,12 +166,15 @@ class Cluster:
                 await process.kill()
                 await process.start()
 
+    def assert_no_process_failed(self) -> None:
+        for process in (*self.machines.values(), *self.loads):
+            assert not process.has_failed, process.log_path.read_text()[-3000:]
+
     async def wait_until(self, description: str, condition):
         """Like `observer.wait_until`, but fail at once if a process exits by itself."""
 
         def evaluate_condition():
-            for process in (*self.machines.values(), *self.loads):
-                assert not process.has_failed, process.log_path.read_text()[-3000:]
+            self.assert_no_process_failed()
             return condition()
 
         return await wait_until(description, evaluate_condition)

@@ -76,6 +76,26 @@ class EnrollmentChange(Event):
     end: float
 
 
+class Suspension(Event):
+    """An operator suspended or resumed `client`, which took effect between `start` and `end`."""
+
+    client: str
+    is_suspended: bool
+    start: float
+    end: float
+
+
+class ScoreRequest(Event):
+    """One request to the `serve` process `process_id` on a bank's `machine`, and its reply."""
+
+    machine: str
+    process_id: int
+    start: float
+    end: float
+    status: int
+    reply: dict
+
+
 class Rollback(Event):
     """An operator had the model of `source_version` published again as `version`."""
 
@@ -156,6 +176,8 @@ AnyEvent = (
     | Submission
     | Exchange
     | EnrollmentChange
+    | Suspension
+    | ScoreRequest
     | Rollback
     | PolicyChange
     | ModelChange

@@ -11,7 +11,7 @@ from fedspectra.operator.certificates import enroll_bank, write_request
 from fedspectra.protocol.update import Update
 from fedspectra.protocol.wire import encode_update
 from tests.faults.cluster import Cluster, ClusterSettings, create_policy
-from tests.faults.history import EnrollmentChange
+from tests.faults.history import EnrollmentChange, Suspension
 from tests.faults.observer import TIMEOUT, DirectClient
 from tests.faults.recorder import UPDATES_PATH
 from tests.faults.workload import create_update
@@ -91,3 +91,10 @@ async def change_account_count(cluster: Cluster, client: str, account_count: int
         else:
             await operator.enroll(client, account_count, enrollment.key_digest)
     cluster.history.write_event(EnrollmentChange(client, account_count, start, time.monotonic()))
+
+
+async def set_suspension(cluster: Cluster, client: str, *, is_suspended: bool) -> None:
+    start = time.monotonic()
+    async with OperatorClient(cluster.directory / "kits" / "operator", TIMEOUT) as operator:
+        await operator.set_suspension(client, is_suspended=is_suspended)
+    cluster.history.write_event(Suspension(client, is_suspended, start, time.monotonic()))

@@ -3,7 +3,6 @@
 import argparse
 import asyncio
 import contextlib
-import itertools
 import json
 import re
 import sys
@@ -17,8 +16,7 @@ import numpy as np
 import uvloop
 
 from fedspectra.operator import OperatorClient
-from fedspectra.simulation.dataset import list_banks
-from tests.faults.bank_systems import BankSystems
+from tests.faults.bank_machines import create_dataset_settings, run_bank_machines
 from tests.faults.checker import check_history_in_parallel
 from tests.faults.checker.record import Record
 from tests.faults.cluster import (
@@ -30,9 +28,9 @@ from tests.faults.cluster import (
     verify_versions,
     write_remote_consortium,
 )
-from tests.faults.history import HistoryWriter, PolicyChange, SigningKey
+from tests.faults.history import HistoryWriter, PolicyChange, ScoreRequest, SigningKey
 from tests.faults.load import Workload
-from tests.faults.observer import OBSERVATION_INTERVAL, TIMEOUT
+from tests.faults.observer import TIMEOUT
 from tests.faults.workload import create_parameters
 
 
@@ -42,6 +40,8 @@ def write_kits(options: argparse.Namespace) -> None:
         policy=create_policy(),
         parameters=create_parameters(options.model_kib * 256),
     )
+    if options.dataset:
+        settings = create_dataset_settings(options.dataset)
     write_remote_consortium(options.directory, settings, options.hosts)
 
 
@@ -53,6 +53,8 @@ async def run_load(options: argparse.Namespace) -> dict:
     )
     async with observe_cluster(options.directory, settings) as cluster:
         await cluster.start_load(workload, options.processes)
+        if options.standby:
+            await cluster.start_standbys(workload)
         print("the load is running", flush=True)
         await asyncio.sleep(options.duration)
         cluster.addresses = cluster.observer.configuration.current.replicas
@@ -61,19 +63,19 @@ async def run_load(options: argparse.Namespace) -> dict:
         return await check_run(cluster, options.processes)
 
 
-async def observe_banks(options: argparse.Namespace) -> None:
-    """Read from the replicas, export a part per version, and print faults in the scores."""
-    banks = [
-        BankSystems(options.directory / "banks" / name, snapshots)
-        for name, snapshots in list_banks(options.dataset).items()
-    ]
-    async with observe_cluster(options.directory, ClusterSettings()) as cluster:
-        for reader in itertools.cycle(banks):
-            for bank in banks:
-                bank.export_parts(cluster.observer.latest_version + 1)
-            for message in await asyncio.to_thread(list, reader.check_scores()):
-                print(f"{time.time():.1f} {reader.directory.name}: {message}", flush=True)
-            await asyncio.sleep(OBSERVATION_INTERVAL)
+async def run_banks(options: argparse.Namespace) -> dict:
+    """Run a complete client and `serve` for each bank of the dataset, and check the history."""
+    async with (
+        observe_cluster(options.directory, ClusterSettings()) as cluster,
+        run_bank_machines(cluster, options.dataset) as machines,
+    ):
+        await machines.wait_for_first_scores()
+        print("the banks are running", flush=True)
+        await asyncio.sleep(options.duration)
+        await cluster.wait_for_contributions()
+        await machines.compare_final_scores()
+        await cluster.stop_load()
+        return await check_run(cluster, options.processes)
 
 
 async def record_change(options: argparse.Namespace) -> None:
@@ -89,11 +91,6 @@ async def record_change(options: argparse.Namespace) -> None:
         for record in records:
             if match := re.search(r"verification key (\S+), after version (\d+)", record.detail):
                 history.write_event(SigningKey(match[1], int(match[2]), start, end))
-
-
-async def check_banks(options: argparse.Namespace) -> dict:
-    async with observe_cluster(options.directory, ClusterSettings()) as cluster:
-        return await check_run(cluster, options.processes)
 
 
 async def check_run(cluster: Cluster, process_count: int) -> dict:
@@ -114,6 +111,8 @@ async def check_run(cluster: Cluster, process_count: int) -> dict:
         "clients": len(record.clients),
         "rounds": len(record.versions) - 1,
         "requests": len(record.exchanges),
+        "score_requests": len(record.events[ScoreRequest]),
+        "skips": len(record.restores),
         "counted_updates": record.count_entries(),
         "first_commit_time": round(commit_times[0] + time.time() - time.monotonic(), 1),
         "each_round_seconds": np.diff(commit_times).round(2).tolist(),
@@ -129,21 +128,21 @@ def main() -> None:
     prepare.add_argument("hosts", nargs="+")
     prepare.add_argument("--clients", type=int, default=400)
     prepare.add_argument("--model-kib", type=int, default=64)
+    prepare.add_argument("--dataset", type=Path, help="enroll its banks, for the command `banks`")
     load = commands.add_parser("load", help="run the banks, then check the history")
-    load.add_argument("--duration", type=float, default=300, help="seconds until the faults end")
+    load.add_argument("--standby", action="store_true", help="give each bank a second client")
     load.add_argument("--training-time", type=float, default=0.5, help="seconds; 2%% take 10x")
-    observe = commands.add_parser("observe", help="feed and observe recorded clients until killed")
-    observe.add_argument("dataset", type=Path)
+    banks = commands.add_parser("banks", help="like load, with complete clients and `serve`")
+    banks.add_argument("dataset", type=Path)
     change = commands.add_parser("record-change", help="record a new policy or signing key")
     change.add_argument("--since", type=float, required=True, help="the command's Unix start time")
     change.add_argument("--policy", type=Path, help="the file that `set-policy` was given")
-    check = commands.add_parser("check", help="check the history after the clients have stopped")
-    for command in (load, check):
+    for command in (load, banks):
+        command.add_argument("--duration", type=float, default=300, help="seconds of faults")
         command.add_argument("--processes", type=int, default=4)
     load.set_defaults(function=run_load)
-    observe.set_defaults(function=observe_banks)
+    banks.set_defaults(function=run_banks)
     change.set_defaults(function=record_change)
-    check.set_defaults(function=check_banks)
     options = parser.parse_args()
     if options.command == "prepare":
         write_kits(options)

@@ -21,10 +21,7 @@ async def test_standbys_take_over_within_two_rounds_and_nothing_counts_twice(tmp
         await cluster.start_processes()
         await cluster.wait_for_contributions()
         primaries = [*cluster.loads]
-        cluster.loads.append(
-            LoadProcess(tmp_path, clients, Workload(is_stream=True, is_standby=True))
-        )
-        await cluster.loads[-1].start()
+        await cluster.start_standbys(Workload(is_stream=True))
         await cluster.wait_until(
             "every standby has a version",
             lambda: len([*tmp_path.glob("standby-state/*/*")]) >= len(clients),

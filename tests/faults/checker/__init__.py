@@ -18,6 +18,7 @@ from tests.faults.checker.mailbox import check_mailbox, check_reconciliation
 from tests.faults.checker.model_changes import check_model_changes
 from tests.faults.checker.quorum import check_quorum
 from tests.faults.checker.record import Record, Violation
+from tests.faults.checker.serving import check_served_scores
 from tests.faults.checker.signatures import check_signatures
 from tests.faults.checker.traffic import check_traffic
 from tests.faults.checker.updates import check_models, check_receipts, check_uniqueness
@@ -56,6 +57,7 @@ PROMISES = {
         check_policies,
         check_traffic,
     ),
+    "served_scores": (check_served_scores,),
 }
 
 

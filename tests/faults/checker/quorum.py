@@ -6,7 +6,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 
 from tests.faults.checker.record import Payload, Record
-from tests.faults.history import EnrollmentChange
+from tests.faults.history import EnrollmentChange, Suspension
 
 QUORUM_PERCENT = 60
 OMITTED_FIELDS = {"repaired_scores": None, "evidence": {}, "feed": None, "release": None}
@@ -33,15 +33,35 @@ class Enrollments:
             if not changes:
                 changes.append(EnrollmentChange(change.client, 0, -math.inf, -math.inf))
             changes.append(change)
+        self._suspensions = defaultdict(lambda: [Suspension("", False, -math.inf, -math.inf)])
+        for suspension in sorted(record.events[Suspension], key=lambda each: each.start):
+            self._suspensions[suspension.client].append(suspension)
 
     def get_possible_counts(self, client: str, start: float, end: float) -> set[int]:
-        changes = self.changes.get(client, [])
-        replaced_by = [change.end for change in changes[1:]] + [math.inf]
+        changes = _select_changes(self.changes.get(client, []), start, end)
+        return {change.account_count for change in changes}
+
+    def get_possible_suspensions(self, client: str, start: float, end: float) -> set[bool]:
+        changes = _select_changes(self._suspensions[client], start, end)
+        return {change.is_suspended for change in changes}
+
+    def get_quorum_counts(self, client: str, start: float, end: float) -> set[int]:
+        """Like `get_possible_counts`, but a suspended bank has 0 accounts."""
         return {
-            change.account_count
-            for change, replaced_at in zip(changes, replaced_by, strict=False)
-            if change.start <= end and replaced_at >= start
+            0 if is_suspended else count
+            for count in self.get_possible_counts(client, start, end)
+            for is_suspended in self.get_possible_suspensions(client, start, end)
         }
+
+
+def _select_changes(changes: list, start: float, end: float) -> list:
+    """Return the consecutive `changes` that may have been in effect between `start` and `end`."""
+    replaced_by = [change.end for change in changes[1:]] + [math.inf]
+    return [
+        change
+        for change, replaced_at in zip(changes, replaced_by, strict=False)
+        if change.start <= end and replaced_at >= start
+    ]
 
 
 def check_quorum(record: Record) -> Iterator[str]:
@@ -64,14 +84,14 @@ def check_quorum(record: Record) -> Iterator[str]:
         for entry in entries:
             sent_at = record.submissions[entry["update_digest"]].time
             earliest_seal = max(earliest_seal, sent_at)
-            counts = enrollments.get_possible_counts(entry["client_id"], sent_at, latest_seal)
+            counts = enrollments.get_quorum_counts(entry["client_id"], sent_at, latest_seal)
             if entry["account_count"] not in counts - {0}:
                 yield f"{entry['update_id']} has {entry['account_count']} accounts, not {counts}"
             payload = record.read_payload(entry["update_digest"])
             yield from _check_scores(entry, payload, manifest.get("weighting_rules", 1) >= 4)
         totals, possible_counts = {reported}, []
         for client in enrollments.changes.keys() - {entry["client_id"] for entry in entries}:
-            counts = enrollments.get_possible_counts(client, earliest_seal, latest_seal)
+            counts = enrollments.get_quorum_counts(client, earliest_seal, latest_seal)
             possible_counts.append(counts)
             totals = {total + count for total in totals for count in counts}
         if enrolled not in totals:
@@ -84,6 +104,12 @@ def check_quorum(record: Record) -> Iterator[str]:
         for client in manifest["revoked_clients"]:
             if 0 not in enrollments.get_possible_counts(client, -math.inf, latest_seal):
                 yield f"version {version} lists {client} as revoked, which the operator never did"
+        absent_clients = enrollments.changes.keys() - {entry["client_id"] for entry in entries}
+        suspended_clients = {*manifest.get("suspended_clients", ())}
+        for client in (absent_clients - {*manifest["revoked_clients"]}) | suspended_clients:
+            states = enrollments.get_possible_suspensions(client, earliest_seal, latest_seal)
+            if (client in suspended_clients) not in states:
+                yield f"version {version} has the wrong suspension state of {client}"
 
 
 def _check_scores(entry: dict, payload: Payload, is_current: bool) -> Iterator[str]:

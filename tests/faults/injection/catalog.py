@@ -121,6 +121,7 @@ FAULT_GROUPS = {
         (combinations.crash_in_policy_change, "replicate_version"),
         (combinations.crash_in_policy_change, "commit_version"),
     ),
+    "suspension": _name_faults(combinations.suspend_banks),
     "crash_loop": _name_faults(
         crash_loops.crash_etcd_of_minority,
         (crash_loops.crash_etcd_beside_outdated_majority, "rollback+wipe"),

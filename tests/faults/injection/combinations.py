@@ -12,8 +12,8 @@ from tests.faults import history
 from tests.faults.cluster import Cluster
 from tests.faults.injection.crashes import kill_all_replicas
 from tests.faults.injection.messages import impair_transactions
-from tests.faults.injection.targets import find_aggregator, split_replicas
-from tests.faults.manual_rounds import change_account_count
+from tests.faults.injection.targets import find_aggregator, kill_all, split_replicas
+from tests.faults.manual_rounds import change_account_count, set_suspension
 from tests.faults.observer import TIMEOUT
 
 
@@ -25,6 +25,24 @@ async def change_enrollment(cluster: Cluster, random: Random) -> None:
     await cluster.recover_replicas()
     await cluster.wait_for_commits()
     await change_account_count(cluster, client, random.randint(1_000_000, 40_000_000))
+
+
+async def suspend_banks(cluster: Cluster, random: Random) -> None:
+    """Suspend the two largest banks while etcd's replies are lost, and kill every replica."""
+    counts = cluster.settings.account_counts
+    clients = sorted(counts, key=counts.get)[-2:]
+    with impair_transactions(cluster):
+        for client in clients:
+            await set_suspension(cluster, client, is_suspended=True)
+    await cluster.wait_for_commits()
+    await kill_all_replicas(cluster, random)
+    await cluster.recover_replicas()
+    await cluster.wait_for_commits()
+    await kill_all(split_replicas(cluster, random)[0])
+    for client in clients:
+        await set_suspension(cluster, client, is_suspended=False)
+    await cluster.recover_replicas()
+    await cluster.wait_for_contributions()
 
 
 async def roll_back_model(cluster: Cluster, random: Random) -> None:
