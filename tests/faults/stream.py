@@ -28,10 +28,9 @@ from fedspectra.protocol.update import ModelVersion, Update
 from fedspectra.reconciliation.counting import Counts, PeriodCounts
 from fedspectra.reconciliation.series import DAY_COUNT, SLOT_COUNT
 from fedspectra.reconciliation.session import PeerSession, Round
+from tests.faults.checker.reconciliation import DROP_RATE, FIRST_SLOT, is_faulty_slot
 
-FIRST_SLOT = 20_000 * SLOTS_PER_DAY
 ROWS_PER_SLOT = 50
-DROP_RATE = 0.3
 MIN_CLOCK_FLOOR = 10**12
 
 
@@ -74,13 +73,8 @@ def add_stream_report(update: Update, client: str, base: ModelVersion, step: int
     return dataclasses.replace(update, delta=round_delta(update.delta), report=report)
 
 
-def _is_faulty(slot):
-    """In these slots, banks whose id ends in 2 drop rows, and those with 3 duplicate them."""
-    return slot // 16 % 3 == 1
-
-
 def _create_interval(client: str, slot: int, snapshot: int) -> Interval:
-    mean = 4 if client.endswith("3") and _is_faulty(slot) else 0
+    mean = 4 if client.endswith("3") and is_faulty_slot(slot) else 0
     return Interval(
         token=str(slot + 1),
         snapshot=snapshot,
@@ -107,7 +101,7 @@ class _SyntheticSession(PeerSession):
             noise = (periods * seeds[:, None] % 65_521) ** 2 % 65_521 % 21 - 10
             counts = width * ROWS_PER_SLOT + width**0.5 * noise
             if width == 1 and self._name.endswith("2"):
-                counts *= 1 - DROP_RATE * (_is_faulty(periods) & (periods >= FIRST_SLOT))
+                counts *= 1 - DROP_RATE * (is_faulty_slot(periods) & (periods >= FIRST_SLOT))
             values = np.stack([counts, counts], axis=1).round().astype(np.int32)
             return PeriodCounts(end // width, values, np.ones(period_count, np.bool_))
 

@@ -184,6 +184,34 @@ def drop_update_of_the_open_round(editor):
     editor.add_reply(replace(update, request=digest), **fields)
 
 
+def ignore_suspension(editor):
+    editor.events.append(history.Suspension("a", True, 0, 0))
+
+
+def invent_suspension(editor):
+    with editor.edit_manifest() as manifest:
+        manifest["suspended_clients"] = ["a"]
+
+
+def count_suspended_bank_as_absent(editor):
+    editor.events += [history.EnrollmentChange("c", 1, 0, 0), history.Suspension("c", True, 0, 0)]
+    with editor.edit_manifest() as manifest:
+        manifest |= {"absent_account_counts": [1], "enrolled_account_count": 3}
+
+
+def serve_scores(*replies):
+    """Each of `replies` is a status other than 200, or a model version and a score."""
+
+    def add_requests(editor):
+        for time, reply in enumerate(replies, int(editor.record.final_read.time) + 1):
+            status, (version, score) = (reply, (0, 0)) if isinstance(reply, int) else (200, reply)
+            scores = [{"account_id": "7", "score": score}]
+            body = {"model_version": version, "graph_version": "g", "scores": scores}
+            editor.events.append(history.ScoreRequest("a", 1, time, time, status, body))
+
+    return add_requests
+
+
 def seal_with_too_few_contributors(editor):
     with editor.edit_manifest() as manifest:
         manifest["absent_account_counts"] = [manifest["contributors"].pop()["account_count"]]
@@ -228,6 +256,15 @@ def seal_with_too_few_contributors(editor):
         (drop_update_of_the_open_round, "exactly_once", "'update_id': 'last'"),
         (invent_absent_bank, "quorum", "wrong absent_account_counts"),
         (invent_revocation, "quorum", "lists a as revoked"),
+        (ignore_suspension, "quorum", "has 1 accounts, not {0}"),
+        (invent_suspension, "quorum", "wrong suspension state of a"),
+        (count_suspended_bank_as_absent, "quorum", "has 3 enrolled accounts"),
+        (count_suspended_bank_as_absent, "quorum", "wrong suspension state of c"),
+        (serve_scores(500), "served_scores", "answered 500"),
+        (serve_scores((1, 0.5), 503), "served_scores", "answered 503"),
+        (serve_scores((999, 0.5)), "served_scores", "which no replica had served"),
+        (serve_scores((2, 0.5), (1, 0.5)), "served_scores", "version 1 after 2"),
+        (serve_scores((1, 0.5), (1, 0.501)), "served_scores", "0.5 and 0.501"),
         (seal_with_too_few_contributors, "quorum", "1 contributors, expected 2"),
         (seal_with_too_few_contributors, "auditable_and_private", "min_contributors 2, expected 1"),
     ],

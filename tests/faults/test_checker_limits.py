@@ -74,6 +74,11 @@ def test_drop_is_found_through_the_mailbox(original):
         ("a", "missing_daily_rows", [5.0]),
         ("bank-2", "missing_rows", [9.0, 0.01, 0.5]),
         ("bank-2", "extra_rows", [3.0]),
+        ("bank-2", "missing_rows", [2.9]),
+        ("bank-2", "missing_daily_rows", [5.0]),
+        ("a", "missing_rows", [0.5]),
+        ("a", "missing_rows", [0.0, 0.0, 0.1]),
+        ("a", "extra_daily_rows", [0.5]),
     ],
 )
 def test_score_that_contradicts_the_counts_is_named(original, tmp_path, client, name, score):
@@ -84,6 +89,23 @@ def test_score_that_contradicts_the_counts_is_named(original, tmp_path, client, 
 
     messages = check_altered_evidence(original, tmp_path, DROP_VERSION, client, replace_score)
     assert any("unlike its counts" in message for message in messages)
+
+
+@pytest.mark.parametrize(
+    ("fields", "expected"),
+    [
+        ({"scores": {"missing_rows": [9.0, 0.01, 0.3]}}, "it has lacked no row"),
+        ({"weight": 4}, "the wrong weight"),
+        ({"start_time": 0}, "the wrong weight"),
+        ({"end_time": 2**40}, "after its data"),
+    ],
+)
+def test_impossible_reconciliation_interval_is_named(original, tmp_path, fields, expected):
+    def alter_interval(evidence):
+        evidence["reconciliation"]["intervals"][0] |= fields
+
+    messages = check_altered_evidence(original, tmp_path, 8, "bank-2", alter_interval)
+    assert any(expected in message for message in messages)
 
 
 @pytest.mark.parametrize("field", ["end_time", "start_time", "rate", "deviation"])

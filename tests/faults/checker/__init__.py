@@ -14,9 +14,10 @@ from tests.faults.checker.audit import (
     check_policies,
     check_weights,
 )
-from tests.faults.checker.mailbox import check_mailbox, check_reconciliation
+from tests.faults.checker.mailbox import check_mailbox
 from tests.faults.checker.model_changes import check_model_changes
 from tests.faults.checker.quorum import check_quorum
+from tests.faults.checker.reconciliation import check_reconciliation
 from tests.faults.checker.record import Record, Violation
 from tests.faults.checker.serving import check_served_scores
 from tests.faults.checker.signatures import check_signatures

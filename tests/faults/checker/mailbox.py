@@ -1,4 +1,4 @@
-"""Promise 5: what goes through the mailbox, to whom, and which scores come of it."""
+"""Promise 5: what goes through the mailbox, and to whom."""
 
 import hashlib
 from collections.abc import Iterator
@@ -14,10 +14,6 @@ KEY_MESSAGE_TYPES, ENVELOPE_TYPE = (b"\x01", b"\x02"), b"\x03"
 MIN_CIPHERTEXT_BYTES = 12 + 32 + 16
 MAX_CHI_SQUARE = 450
 """Of the frequencies of the 256 byte values. Random bytes exceed it once in 10**12 histories."""
-SUSPECT_DEVIATION = 3.0
-MAX_RATE = 0.3 * 1.25
-"""A synthetic bank whose id ends in 2 lacks 30% of its rows at times. All other counts agree."""
-SOURCES = ("reconciliation", "daily_reconciliation")
 
 
 class Request(Schema):
@@ -62,21 +58,6 @@ def check_mailbox(record: Record) -> Iterator[str]:
         and np.square(counts - counts.mean()).sum() > MAX_CHI_SQUARE * counts.mean()
     ):
         yield "the bytes of the envelopes are not uniform, so they are no ciphertexts"
-
-
-def check_reconciliation(record: Record) -> Iterator[str]:
-    """Whatever happens to the mailbox, the synthetic banks report no difference that they lack."""
-    for manifest in record.iter_manifests():
-        for entry in manifest["contributors"]:
-            evidence, has_drop = entry.get("evidence", {}), entry["client_id"].endswith("2")
-            for interval in (
-                i for key in SOURCES for i in evidence.get(key, {}).get("intervals", ())
-            ):
-                for name, score in interval.get("scores", {}).items():
-                    deviation, _, rate = [*score, 0, 0][:3]
-                    is_true = has_drop and name.startswith("missing")
-                    if deviation >= SUSPECT_DEVIATION and not (is_true and rate <= MAX_RATE):
-                        yield f"{entry['update_id']} has {name} {score}, unlike its counts"
 
 
 def _is_offer(content: bytes) -> bool:
