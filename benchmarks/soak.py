@@ -1,12 +1,14 @@
 """Checks the five promises over thousands of rounds and hundreds of faults.
 
-Several clusters with 3 and 5 replicas take every fault in random order. One more cluster takes
-only the faults that restart no process, so that a leak would accumulate.
+Several clusters with 3 and 5 replicas take every fault in random order. Every other pair of them
+also has HTTP workers, packs of 8 versions and a standby for each bank. One more cluster takes only
+the faults that restart no process, so that a leak would accumulate.
 """
 
 import argparse
 import bisect
 import json
+import os
 import shutil
 import statistics
 import sys
@@ -74,18 +76,22 @@ def count_peak_rates(commit_times: list[float]) -> list[int]:
 
 
 async def run_shard(
-    directory: Path, seed: str, replica_count: int, faults: list[str] | int
+    directory: Path, seed: str, replica_count: int, faults: list[str] | int, is_extended: bool
 ) -> dict:
     """Inject `faults`, or run that many rounds without a restart, and check the history."""
     random = Random(seed)
     settings = ClusterSettings(replica_count=replica_count, uses_proxies=True)
     result = {}
+    if is_extended:  # Each shard has its own process.
+        os.environ.update(BANKS_PER_WORKER="5", PACK_VERSION_COUNT="8")
     async with run_cluster(directory, settings) as cluster:
         if isinstance(faults, int):
             await cluster.start_load(LEAK_CHECK_WORKLOAD)
             result["resources"] = await run_leak_check(cluster, random, faults)
         else:
             await cluster.start_load(WORKLOAD)
+            if is_extended:
+                await cluster.start_standbys(WORKLOAD)
             for name in faults:
                 await inject_fault(cluster, name, random)
         await cluster.wait_for_contributions()
@@ -125,12 +131,14 @@ def main() -> None:
     fault_count = len(FAULTS) if options.quick else options.faults
     faults = (list(FAULTS) * fault_count)[:fault_count]
     Random(options.seed).shuffle(faults)
-    shards = [((3, 5)[i % 2], faults[i :: options.shards]) for i in range(options.shards)]
+    shards = [
+        ((3, 5)[i % 2], faults[i :: options.shards], i % 4 < 2) for i in range(options.shards)
+    ]
     if options.rounds and not options.quick:
-        shards.append((3, options.rounds))
+        shards.append((3, options.rounds, False))
 
     directory = Path(tempfile.mkdtemp(prefix="fedspectra-soak-"))
-    with ProcessPoolExecutor(len(shards), get_context("spawn")) as executor:
+    with ProcessPoolExecutor(len(shards), get_context("spawn"), max_tasks_per_child=1) as executor:
         futures = [
             executor.submit(run_shard_process, directory / str(i), f"{options.seed}/{i}", *shard)
             for i, shard in enumerate(shards)

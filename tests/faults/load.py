@@ -53,7 +53,7 @@ class LoadProcess(ControlledProcess):
     """The parent's handle on a process of `clients`."""
 
     def __init__(self, directory: Path, clients: list[str], workload: Workload) -> None:
-        self.clients = clients
+        self.clients, self.is_standby = clients, workload.is_standby
         arguments = [str(directory), msgspec.json.encode(workload).decode(), *clients]
         super().__init__(
             __name__,

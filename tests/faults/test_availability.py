@@ -10,10 +10,10 @@ from random import Random
 
 import pytest
 
-from fedspectra.coordinator.etcd.storage import MemberStorage
 from tests.faults import history
 from tests.faults.cluster import ClusterSettings, run_cluster, verify_versions
 from tests.faults.injection import replica_changes, restores
+from tests.faults.injection.demotions import recover_voters, restart_replicas, wait_for_demotion
 from tests.faults.injection.targets import kill_all
 from tests.faults.load import Workload
 from tests.faults.stream import MIN_CLOCK_FLOOR
@@ -29,37 +29,6 @@ async def cluster(tmp_path, monkeypatch, replica_count):
     async with run_cluster(tmp_path, settings) as cluster:
         await cluster.start_load(Workload(is_stream=True))
         yield cluster
-
-
-def read_demotion(replica):
-    return MemberStorage(replica.data_directory / "etcd", -1).read_state().demotion
-
-
-async def wait_for_demotion(cluster, voters):
-    await cluster.wait_until("a demotion is recorded", lambda: all(map(read_demotion, voters)))
-    await cluster.wait_for_commits()
-
-
-async def restart_replicas(cluster, replicas, number=signal.SIGKILL):
-    for replica in replicas:
-        await replica.stop(number)
-    for replica in replicas:
-        await replica.start()
-    for replica in replicas:
-        await cluster.wait_until_ready(replica)
-    await cluster.wait_for_commits()
-
-
-async def recover_voters(cluster):
-    """End every fault, and wait until each replica sends heartbeats and has no `Demotion`."""
-
-    async def are_all_voters():
-        status = await cluster.observer.read_json(cluster.replicas[-1].name, "/v1/status")
-        is_healthy = all(each["is_healthy"] for each in status["replicas"])
-        return is_healthy and not any(map(read_demotion, cluster.replicas))
-
-    await cluster.recover_replicas()
-    await cluster.wait_until("every replica votes", are_all_voters)
 
 
 async def assert_promises(cluster, restore_count=0):

@@ -11,8 +11,14 @@ SCORE_TOLERANCE = 1e-3
 
 
 def check_served_scores(record: Record) -> Iterator[str]:
-    """A server keeps answering, and a score depends only on its model and graph versions."""
-    ready_servers, versions, scores = set(), {}, {}
+    """A server keeps answering, and a score depends only on its model and graph versions.
+
+    After a flag it also depends on the bank's correction, which no reply identifies.
+    """
+    ready_servers, versions, scores, flag_times = set(), {}, {}, {}
+    for manifest in record.iter_manifests():
+        for entry in filter(lambda each: each["flagged"], manifest["contributors"]):
+            flag_times.setdefault(entry["client_id"], record.first_seen_at[manifest["version"]])
     for request in sorted(record.events[ScoreRequest], key=lambda each: each.end):
         machine, server = request.machine, (request.machine, request.process_id)
         if request.status != 200:
@@ -28,6 +34,7 @@ def check_served_scores(record: Record) -> Iterator[str]:
         versions[machine] = version
         for each in request.reply["scores"]:
             key, score = (machine, version, graph_version, each["account_id"]), each["score"]
-            first_score = scores.setdefault(key, score)
+            has_correction = flag_times.get(machine, math.inf) < request.end
+            first_score = score if has_correction else scores.setdefault(key, score)
             if not (0 <= score <= 1 and math.isclose(score, first_score, rel_tol=SCORE_TOLERANCE)):
                 yield f"{key} was served with the scores {first_score} and {score}"

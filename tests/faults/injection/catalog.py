@@ -18,6 +18,7 @@ from tests.faults.injection import (
     combinations,
     crash_loops,
     crashes,
+    demotions,
     disks,
     keys,
     messages,
@@ -33,7 +34,7 @@ async def inject_fault(cluster: Cluster, name: str, random: Random) -> None:
     start, version = time.monotonic(), cluster.observer.latest_version
     disks_before = _describe_disks(cluster)
     try:
-        await (FAULTS | MODEL_FAULTS)[name](cluster, random)
+        await FAULTS[name](cluster, random)
         await cluster.recover_replicas()
         await cluster.wait_for_commits()
         if _describe_disks(cluster) == disks_before:
@@ -153,5 +154,5 @@ FAULTS = {name: fault for group in FAULT_GROUPS.values() for name, fault in grou
 MODEL_FAULTS = _name_faults(
     (model_changes.change_model, "pause", "before"), (model_changes.change_model, "crash", "after")
 )
-"""Not among `FAULTS`, whose `roll_back_model` expects one model."""
+FAULTS |= MODEL_FAULTS | _name_faults(demotions.restart_beside_demoted_replica)
 FAULTS |= _name_faults(*itertools.product(keys.KEY_FAULTS, keys.KEY_KINDS))

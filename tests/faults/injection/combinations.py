@@ -1,6 +1,7 @@
 """Faults that coincide with each other or with an operator's change."""
 
 import asyncio
+import json
 import signal
 from random import Random
 
@@ -49,11 +50,14 @@ async def roll_back_model(cluster: Cluster, random: Random) -> None:
     """Publish an older model in the middle of a round, while etcd's replies are being lost."""
 
     async def choose_version() -> list[int]:
-        """Return a random version, or nothing if a restore has skipped its number."""
+        """Return a random version, or nothing if it was skipped or has another model."""
         version = random.choice([*cluster.observer.origins])
-        path = f"/v1/versions/{version}/header"
+        path = f"/v1/versions/{version}/manifest"
         response = await cluster.observer.request(cluster.replicas[0].name, path)
-        return [version] * (response.status == 200)
+        if response.status != 200:
+            return []
+        hidden_size = json.loads(response.body)["policy"]["model"]["hidden_size"]
+        return [version] * (hidden_size == cluster.settings.policy.model.hidden_size)
 
     (source_version,) = await cluster.wait_until("a version exists", choose_version)
     with impair_transactions(cluster):

@@ -112,7 +112,7 @@ async def skew_clocks(cluster: Cluster, random: Random) -> None:
 async def crash_clients_at(
     step: str, moment: str, state: str, cluster: Cluster, random: Random
 ) -> None:
-    load = random.choice(cluster.loads)
+    load = random.choice([each for each in cluster.loads if not each.is_standby])
     await reach_failpoint(cluster, load, step=step, moment=moment, action="crash")
     await load.kill()
     for client in load.clients if state == "lost" else ():

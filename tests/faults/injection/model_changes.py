@@ -22,7 +22,8 @@ from tests.faults.observer import TIMEOUT
 
 async def change_model(action: str, moment: str, cluster: Cluster, random: Random) -> None:
     """Crash or pause the aggregator at `moment` of the switch, while etcd's replies are lost."""
-    policy = cluster.settings.policy
+    async with OperatorClient(cluster.directory / "kits" / "operator", TIMEOUT) as operator:
+        policy = await operator.get_policy()
     model = replace(policy.model, hidden_size=random.randint(2, 63))
     tensors = encode_tensors({"weight": np.ones((model.hidden_size, 8), np.float32)})
     change = PolicyChange(
