@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from fedspectra.operator import OperatorClient
 from fedspectra.protocol.model_change import Initialization
 from fedspectra.protocol.operator import PolicyChange
+from fedspectra.protocol.policy import Policy
 from fedspectra.protocol.tensors import encode_tensors
 from tests.faults import history
 from tests.faults.cluster import Cluster
@@ -22,8 +23,9 @@ from tests.faults.observer import TIMEOUT
 
 async def change_model(action: str, moment: str, cluster: Cluster, random: Random) -> None:
     """Crash or pause the aggregator at `moment` of the switch, while etcd's replies are lost."""
-    async with OperatorClient(cluster.directory / "kits" / "operator", TIMEOUT) as operator:
-        policy = await operator.get_policy()
+    name = cluster.replicas[0].name
+    path = f"/v1/versions/{await cluster.observer.read_latest_version(name)}/manifest"
+    policy = msgspec.convert((await cluster.observer.read_json(name, path))["policy"], Policy)
     model = replace(policy.model, hidden_size=random.randint(2, 63))
     tensors = encode_tensors({"weight": np.ones((model.hidden_size, 8), np.float32)})
     change = PolicyChange(
