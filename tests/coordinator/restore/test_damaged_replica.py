@@ -12,7 +12,6 @@ from tests.support.coordinator.restore.steps import (
 )
 from tests.support.polling import wait_until
 
-
 STAYS_OUT = pytest.mark.xfail(
     reason="etcd's database does not name its history, so its versions count as later data",
     raises=AssertionError,
