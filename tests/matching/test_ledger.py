@@ -36,6 +36,10 @@ from fedspectra.matching.ledger import (
             [(10, PEER, CREDIT), (90, OWN, DEBIT), (190, PEER, CREDIT)],
             [DELAYED, DELAYED, UNMATCHED],
         ),
+        (
+            [(10, PEER, CREDIT), (200, OWN, DEBIT), (280, PEER, CREDIT)],
+            [UNMATCHED, DELAYED, DELAYED],
+        ),
     ],
     ids=[
         "instant",
@@ -47,6 +51,7 @@ from fedspectra.matching.ledger import (
         "contra_entry",
         "collision_with_a_lost_row",
         "backfill_and_later_loss",
+        "collision_of_a_batch_with_a_lost_row",
     ],
 )
 def test_states_of_rows_with_one_hash(arrivals, expected):
@@ -55,6 +60,12 @@ def test_states_of_rows_with_one_hash(arrivals, expected):
     for index, slot in enumerate(rows["slot"].tolist()):
         ledger.add_rows(rows[index : index + 1], slot)
     assert ledger.rows["state"].tolist() == match_history(rows)["state"].tolist() == expected
+
+
+def test_old_credit_without_a_debit_takes_no_debit_in_flight():
+    rows = np.zeros(2, ROW)
+    rows["slot"], rows["holder"], rows["direction"] = (10, 600), (PEER, OWN), (CREDIT, DEBIT)
+    assert match_history(rows)["state"].tolist() == [UNMATCHED, UNMATCHED]
 
 
 def test_history_of_another_peer_changes_no_memory_beyond_its_rows():

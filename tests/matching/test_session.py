@@ -58,14 +58,27 @@ def assert_only_incident(consortium, first_step, last_step, bank_ids=("banka",),
 def test_fault_flags_only_its_bank_while_it_lasts(change, statistics):
     incident = assert_only_incident(Consortium({"banka": change}).run_steps(70), 30, 50)
     assert incident.evidence.keys() == statistics
-    assert 0.15 <= incident.rate <= 0.5
+    assert 0.2 <= incident.rate <= 0.35
     assert abs(incident.started_at - (START_TIME + 300 * 29)) <= 600
+    assert abs(incident.ended_at - (START_TIME + 300 * 50)) <= 600
 
 
 def test_shared_defect_at_three_of_ten_banks_flags_only_those():
     changes = {name: drop_rows(0.3, 30, 50, seed) for seed, name in enumerate(BANK_IDS[:3])}
     consortium = Consortium(changes, create_payments(10, 600, 70)).run_steps(70)
     assert_only_incident(consortium, 30, 50, BANK_IDS[:3])
+
+
+def test_shared_defect_at_the_largest_banks_flags_only_those():
+    is_large = pl.col("src_bank").is_in(BANK_IDS[:3]) | pl.col("dst_bank").is_in(BANK_IDS[:3])
+    payments = create_payments(8, 600, 50).filter(is_large | select_faulty(0.3, 0, 50, seed=9))
+    changes = {
+        name: lambda rows, seed=seed: pl.concat(
+            [rows, rows.filter(select_faulty(0.4, 30, 50, seed))]
+        )
+        for seed, name in enumerate(BANK_IDS[:3])
+    }
+    assert_only_incident(Consortium(changes, payments).run_steps(50), 30, None, BANK_IDS[:3])
 
 
 def test_disagreement_with_one_counterparty_flags_neither_bank():
@@ -80,16 +93,43 @@ def test_disagreement_with_one_counterparty_flags_neither_bank():
     [
         pl.when(STEP.is_between(20, 44)).then(45).otherwise(STEP),
         pl.when(STEP.is_between(20, 44)).then(45 + 2 * (STEP - 20)).otherwise(STEP),
+        pl.when(STEP.is_between(20, 44)).then(45 + 2 * (44 - STEP)).otherwise(STEP),
         (STEP + 11) // 12 * 12,
         STEP + 5 * (STEP > 0),
         pl.when((pl.col("dst_bank") == "banka") & STEP.is_between(20, 39)).then(40).otherwise(STEP),
     ],
-    ids=["pause", "backlog_beside_live_rows", "hourly_exports", "lag", "posting_outage"],
+    ids=[
+        "pause",
+        "backlog_beside_live_rows",
+        "backlog_from_its_end",
+        "hourly_exports",
+        "lag",
+        "posting_outage",
+    ],
 )
 def test_late_rows_flag_nobody(arrival_step):
     consortium = Consortium({"banka": lambda rows: rows.with_columns(step=arrival_step)})
     assert not consortium.run_steps().get_incidents()
     assert STEP_COUNT in consortium.scored_steps["banka"]
+
+
+def test_payday_at_a_bank_that_books_payrolls_as_one_debit_flags_nobody():
+    payments = create_payments(step_count=90)
+    is_paid = (pl.col("src_bank") == "banka") & STEP.is_between(20, 31)
+    batches = [payments.filter(is_paid).with_columns(pl.col("src", "dst") + i) for i in range(1, 6)]
+    salaries = pl.concat(batches).with_columns(amount=pl.lit(2000.0), end_to_end_id=None)
+    changes = {"banka": lambda rows: rows.filter(pl.col("amount") < 2000)}
+    consortium = Consortium(changes, pl.concat([payments, salaries], how="vertical_relaxed"))
+    assert not consortium.run_steps(90).get_incidents()
+
+
+def test_round_budget_delays_rows_but_flags_no_healthy_bank_and_hides_no_fault(monkeypatch):
+    monkeypatch.setattr("fedspectra.matching.outbox.ROUND_BYTES", 600)
+    consortium = Consortium({"banka": drop_rows(0.3, 30, 50)}).run_steps(70)
+    assert_only_incident(consortium, 30, 50)
+    sizes = [size for each in consortium.network.request_bytes.values() for size in each[8:]]
+    assert 500 < max(sizes) <= 600
+    assert sum(step == 40 and name == "bankb" for step, name, _ in consortium.traffic) < 5
 
 
 def test_bank_without_consent_gets_no_item_and_harms_nobody():

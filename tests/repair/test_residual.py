@@ -79,3 +79,18 @@ def test_one_busy_reference_week_is_no_drop():
 
 def test_quiet_week_is_no_drop():
     assert estimate_fault_with_volumes([1, 1, 1, 0.8]) is None
+
+
+@pytest.mark.parametrize("drop_rate", [0, 0.3])
+def test_incomplete_day_with_dates_only_is_no_drop(drop_rate):
+    accounts, rows = BANK.export_tables(28)
+    days = (pl.col("timestamp") - BANK.epoch) / DAY
+    is_lost = pl.Series(np.random.default_rng(0).random(len(rows)) < drop_rate) & (days > 25)
+    rows = rows.filter(~is_lost, days < 27.3).with_columns(
+        timestamp=BANK.epoch + DAY * days.floor()
+    )
+    incident = create_incident("drop", 0.3, started_at=int(BANK.epoch + 24.5 * DAY))
+
+    fault = repair_stream(build_graph(accounts, rows), [incident], PARAMETERS, MODEL).residual_fault
+
+    assert (fault.rates.drop if fault else 0) == pytest.approx(drop_rate, abs=0.08)

@@ -315,3 +315,11 @@ def test_fixtures_are_hidden_but_a_sparse_ring_is_not(partner_count, is_hidden):
     start = snapshot.row_count - len(added)
     hidden_rows = {row for change in changes for row in change.rows.tolist()}
     assert hidden_rows == set(range(start, snapshot.row_count) if is_hidden else ())
+
+
+def test_few_true_repeats_are_no_copies_of_a_large_fault():
+    rows = export_days(40, 50)
+    repeats = rows.tail(len(rows) // 200).with_columns(pl.col("transfer_id") + 10**9)
+    snapshot = append_rows(create_graph(export_days(0, 40)), pl.concat([rows, repeats]))
+
+    assert "copy" not in {each.reason for each in repair_since_onset(snapshot, "phantom").changes}

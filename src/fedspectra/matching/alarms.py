@@ -9,37 +9,105 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.kernels.compilation import compile_kernel
-from fedspectra.matching.ledger import CREDIT, DEBIT
+from fedspectra.kernels.compilation import compile_inline_kernel, compile_kernel
+from fedspectra.matching.evidence import FAULT_RATES
+from fedspectra.matching.expectations import BATCH
+from fedspectra.matching.ledger import CREDIT, DEBIT, WINDOW_SLOTS
 from fedspectra.matching.parameters import Parameters
 
-NO_ALARM = -1
+NO_ALARM = _NO_AGE = -1
 
 
 class Alarm(NamedTuple):
-    """A fault in the rows of `direction` that began `age` slots ago."""
+    """A fault in the rows of `direction` from `age` slots ago, last seen `last_age` slots ago.
+
+    Without a fault, `last_age` is that of an earlier one that has ended, if there is one.
+    """
 
     direction: int = NO_ALARM
     rate_index: int = 0
     age: int = 0
+    last_age: int = _NO_AGE
+
+
+class KnownFault(NamedTuple):
+    """A fault that began in the slot `onset`, and was still open in `slot`."""
+
+    direction: int
+    rate: float
+    slot: int
+    onset: int
+
+
+class AlarmState:
+    """What the earlier rounds have decided about the rows of one holder."""
+
+    def __init__(self, parameters: Parameters) -> None:
+        self._parameters = parameters
+        self.known_fault: KnownFault | None = None
+        """It is reported until there is evidence of its end."""
+        self.is_open = self._is_intermittent = False
+        self.end_slot = self._closed_slot = -WINDOW_SLOTS
+        """The last slot of the latest fault that has ended, and the one in which that was found."""
+
+    def find_alarm(
+        self, slot: int, ratios: NDArray[np.float32], limits: NDArray[np.float64], weight: float
+    ) -> Alarm:
+        """Return the alarm in `slot`, if its `ratios` count `weight` times. See `_find_alarm`."""
+        parameters, known = self._parameters, Alarm()
+        if fault := self.known_fault:
+            rate_index = int(np.abs(np.log(FAULT_RATES / max(fault.rate, 1e-3))).argmin())
+            known = Alarm(fault.direction, rate_index, int(slot - fault.slot))
+        recovery_slots = parameters.recovery_slots
+        if self.is_open and self._is_intermittent:
+            recovery_slots = parameters.intermittent_recovery_slots
+        ratios = ratios[: max(slot - self.end_slot, known.age + 1)]
+        level = self._get_level(slot) / weight
+        return _find_alarm(ratios, limits, level, recovery_slots, known, parameters)
+
+    def confirm_alarm(
+        self, slot: int, ratios: NDArray[np.float32], limits: NDArray[np.float64], weight: float
+    ) -> bool:
+        """Return whether `ratios` reach the level of an alarm at any time, as in `find_alarm`."""
+        level = self._get_level(slot) / weight
+        alarm = _find_alarm(ratios, limits, level, WINDOW_SLOTS, Alarm(), self._parameters)
+        return alarm.direction != NO_ALARM
+
+    def has_just_closed(self, slot: int) -> bool:
+        """Return whether a fault in `slot` would be a return of the latest one."""
+        return slot - self._closed_slot <= self._parameters.return_slots
+
+    def record_alarm(self, slot: int, alarm: Alarm) -> None:
+        """Record that `alarm` is the verdict of `slot`."""
+        was_open, self.is_open = self.is_open, alarm.direction != NO_ALARM
+        if self.is_open and not was_open:
+            self._is_intermittent = self.has_just_closed(slot)
+        if was_open and not self.is_open and alarm.last_age != _NO_AGE:
+            self.end_slot, self._closed_slot, self.known_fault = slot - alarm.last_age, slot, None
+
+    def _get_level(self, slot: int) -> float:
+        is_lowered = self.is_open or self.has_just_closed(slot)
+        return self._parameters.alarm_level * self._parameters.open_level_factor**is_lowered
 
 
 @compile_kernel
-def find_alarm(
+def _find_alarm(
     ratios: NDArray[np.float32],
     slot_limits: NDArray[np.float64],
     alarm_level: float,
+    recovery_slots: int,
     known: Alarm,
     parameters: Parameters,
 ) -> Alarm:
     """Return the present alarm, whose direction is `NO_ALARM` if there is none.
 
-    The payer's bank books first, so credits are prompt evidence. Debits can add half as much.
+    The payer's bank books first, so prompt credits are the evidence that all else supports.
 
     Args:
-        ratios: Log likelihood ratios by [age, direction, rate].
+        ratios: Log likelihood ratios by [age, series, rate].
         slot_limits: By age, the ratio above which a slot counts only logarithmically.
         alarm_level: The sum that starts an alarm.
+        recovery_slots: The least slots without evidence after which it ends.
         known: A fault that was open at its age, and lasts until there is evidence of its end.
     """
     rate_count = ratios.shape[2]
@@ -47,7 +115,7 @@ def find_alarm(
     # The sums without limits estimate the rate, the onset and the end.
     totals, peaks = np.zeros((2, rate_count)), np.zeros((2, rate_count))
     onsets, peak_ages = np.zeros((2, rate_count)), np.zeros((2, rate_count))
-    alarm, best, debit_limit = NO_ALARM, 0, parameters.debit_slot_limit
+    alarm, best, ended_age, debit_limit = NO_ALARM, 0, _NO_AGE, parameters.debit_slot_limit
     for age in range(len(ratios) - 1, -1, -1):
         if age == known.age and known.direction != NO_ALARM:
             alarm, index = known.direction, (known.direction, known.rate_index)
@@ -62,20 +130,30 @@ def find_alarm(
                 totals[index] += ratio
                 if totals[index] > peaks[index]:
                     peaks[index], peak_ages[index] = totals[index], age
-                if ratio > limit:
-                    ratio = limit * (1 + np.log(min(ratio / limit, 30)) / 5)
-                sums[index] = max(sums[index] + ratio, 0)
+                ratio += ratios[age, BATCH, rate] * (direction == DEBIT)
+                sums[index] = max(sums[index] + _limit_ratio(ratio, limit), 0)
             debit_sums[rate] = max(debit_sums[rate] + min(ratios[age, DEBIT, rate], debit_limit), 0)
-            if sums[CREDIT, rate] + min(sums[DEBIT, rate], sums[CREDIT, rate] / 2) >= alarm_level:
+            support = min(sums[DEBIT, rate], parameters.support_share * sums[CREDIT, rate])
+            if sums[CREDIT, rate] + support >= alarm_level:
                 alarm = CREDIT
             elif alarm == NO_ALARM and debit_sums[rate] >= alarm_level:
                 alarm = DEBIT
         if alarm != NO_ALARM:
             best = int(np.argmax(peaks[alarm]))
+            # The rate can be too high, or vary, so the next lower one must be refuted too.
+            falls, lower = peaks[alarm] - totals[alarm], max(best - 1, 0)
             if (
-                peaks[alarm, best] - totals[alarm, best] > parameters.recovery_level
-                and peak_ages[alarm, best] - age >= parameters.recovery_slots
+                min(falls[best], parameters.lower_recovery_factor * falls[lower])
+                > parameters.recovery_level
+                and peak_ages[alarm, best] - age >= recovery_slots
             ):
-                alarm = NO_ALARM
+                alarm, ended_age = NO_ALARM, int(peak_ages[alarm, best])
                 sums[:], debit_sums[:], totals[:] = 0, 0, 0
-    return Alarm(alarm, best, int(onsets[alarm, best]))
+    if alarm == NO_ALARM:
+        return Alarm(NO_ALARM, 0, 0, ended_age)
+    return Alarm(alarm, best, int(onsets[alarm, best]), int(peak_ages[alarm, best]))
+
+
+@compile_inline_kernel
+def _limit_ratio(ratio: float, limit: float) -> float:
+    return limit * (1 + np.log(min(ratio / limit, 30)) / 5) if ratio > limit else ratio

@@ -3,13 +3,18 @@
 import secrets
 from collections import deque
 
+from msgspec.structs import replace
+
 from fedspectra.matching.envelopes import Envelope, Group, Status
+from fedspectra.matching.ledger import WINDOW_SLOTS
 
 RETRY_ROUNDS = 4
 """The first delay after which an unanswered request is repeated. It doubles up to the maximum."""
 MAX_RETRY_ROUNDS = 256
 _ACKNOWLEDGEMENT_PERIOD = 8
 _MAX_UNACKNOWLEDGED = 32
+_MAX_UNACKNOWLEDGED_BYTES = 40_000
+"""More hashes might not fit a round of the `Outbox`. A new history replaces them."""
 _STATUS_DELAY_SLOTS = 2
 """The peer gets a status once its rows are this far behind the watermark, and so rarely late."""
 
@@ -39,6 +44,8 @@ class Channel:
         self.peer_key_kinds: tuple[int, ...] = ()
         self.sent_count = self.received_count = self._reported_count = 0
         self._unacknowledged: dict[int, tuple[Status, list[Group]]] = {}
+        self._deferred: list[tuple[int, Group]] = []
+        """The groups that wait for an envelope, each with its slot."""
         self._has_gap = self._must_resend = False
         self._must_reply = True
         self._due_slot: int | None = None
@@ -51,8 +58,12 @@ class Channel:
 
     @property
     def is_broken(self) -> bool:
-        """Whether the peer has stopped acknowledging, so that this channel must be replaced."""
-        return len(self._unacknowledged) > _MAX_UNACKNOWLEDGED
+        """Whether so much awaits an acknowledgement that this channel must be replaced."""
+        byte_count = sum(len(group.hashes) for _, group in self._deferred)
+        for sequence, (_, groups) in self._unacknowledged.items():
+            byte_count += sum(len(group.hashes) for group in groups) if sequence else 0
+        is_silent = len(self._unacknowledged) > _MAX_UNACKNOWLEDGED
+        return is_silent or byte_count > _MAX_UNACKNOWLEDGED_BYTES
 
     def accept_envelope(self, envelope: Envelope) -> bool:
         """Process the header of `envelope`, and return whether its rows are the next in order."""
@@ -83,12 +94,24 @@ class Channel:
             self._due_slot = envelope.status.slot + _STATUS_DELAY_SLOTS
         return True
 
-    def create_envelopes(self, status: Status, groups: list[Group]) -> list[Envelope]:
+    def create_envelopes(
+        self, status: Status, groups: list[Group], is_deferred: bool = False
+    ) -> list[Envelope]:
         """Return this round's envelopes, which are none if the peer needs nothing.
 
         While the channel `is_open`, `groups` must be the history if `sent_count` is 0, and else the
-        rows since the previous call.
+        rows since the previous call. If the call `is_deferred`, they go with a later one.
         """
+        if self.sent_count and (groups or self._deferred):
+            self._deferred += [(status.slot, each) for each in groups]
+            if is_deferred or self.is_broken:
+                return []
+            groups = [
+                replace(each, age=min(status.slot - i, WINDOW_SLOTS)) for i, each in self._deferred
+            ]
+            self._deferred = []
+        elif is_deferred:
+            return []
         sequences: list[int | None] = [*self._unacknowledged] if self._must_resend else []
         is_status_due = self._due_slot is not None and status.watermark >= self._due_slot
         if self.is_open and (groups or is_status_due or not self.sent_count):

@@ -1,6 +1,5 @@
 """The plaintext of what one bank sends to one peer."""
 
-import math
 from collections.abc import Iterable
 from typing import Annotated
 
@@ -8,15 +7,23 @@ import msgspec
 import numpy as np
 from msgspec import Meta
 
-from fedspectra.matching.evidence import SHARES_SHAPE
-from fedspectra.matching.ledger import KEY_KINDS, ROW, Records
+from fedspectra.matching.episodes import MAX_EPISODE_COUNT
+from fedspectra.matching.evidence import RATE_COUNT
+from fedspectra.matching.ledger import KEY_KINDS, ROW, WINDOW_SLOTS, Records
+from fedspectra.matching.shares import CODE_COUNT, SHARES_SHAPE
 
 MAX_LEVEL = 30
 
-_SHARE_COUNT = math.prod(SHARES_SHAPE)
+_SHARE_COUNT = SHARES_SHAPE[0] * SHARES_SHAPE[1]
 _Slot = Annotated[int, Meta(ge=0, lt=1 << 30)]
 _Count = Annotated[int, Meta(ge=0)]
 _KeyKind = Annotated[int, Meta(ge=0, lt=len(KEY_KINDS))]
+
+
+_Age = Annotated[int, Meta(ge=0, le=WINDOW_SLOTS)]
+_Flag = Annotated[int, Meta(ge=0, le=1)]
+Episode = tuple[_Flag, _Age, _Age, Annotated[int, Meta(ge=0, lt=RATE_COUNT)]]
+"""A holder, the first and the last age of a possible fault in its rows, and its rate's index."""
 
 
 class Status(msgspec.Struct, frozen=True, array_like=True):
@@ -26,6 +33,11 @@ class Status(msgspec.Struct, frozen=True, array_like=True):
     watermark: _Slot
     shares: Annotated[bytes, Meta(min_length=_SHARE_COUNT, max_length=_SHARE_COUNT)]
     """See `SHARES_SHAPE`."""
+    episodes: Annotated[tuple[Episode, ...], Meta(max_length=MAX_EPISODE_COUNT)]
+
+    def __post_init__(self) -> None:
+        if max(self.shares) >= CODE_COUNT:
+            raise ValueError(f"shares has the code {max(self.shares)}; expected under {CODE_COUNT}")
 
 
 class Group(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -33,8 +45,9 @@ class Group(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
     age: Annotated[int, Meta(ge=0, lt=1 << 16)]
     key_kind: _KeyKind
-    direction: Annotated[int, Meta(ge=0, le=1)]
+    direction: _Flag
     is_bulk: bool
+    is_repeat: bool
     hashes: bytes
     """Sorted little-endian 16-bit hashes."""
 
@@ -71,9 +84,8 @@ def build_rows(groups: Iterable[tuple[int, int, int, Group]]) -> Records:
     """Return the ROW records of `groups`: each a peer, a holder, the slot of age 0, and a group."""
     headers, hashes = [], []
     for peer, holder, slot, group in groups:
-        headers.append(
-            (slot - group.age, 0, peer, 0, holder, group.direction, group.is_bulk, 0, 0, 0)
-        )
+        flags = group.direction, group.is_bulk, group.is_repeat
+        headers.append((slot - group.age, 0, peer, 0, holder, *flags, 0, 0, 0, 0, 0))
         hashes.append(group.hashes)
     rows = np.array(headers, ROW).repeat([len(each) // 2 for each in hashes])
     rows["hash"] = np.frombuffer(b"".join(hashes), "<u2")

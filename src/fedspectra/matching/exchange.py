@@ -1,7 +1,7 @@
 """One round of matching for an unbroken series of appends: envelopes in, envelopes out."""
 
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
 
 import numpy as np
 
@@ -53,12 +53,14 @@ class Exchange:
         slot: int,
         envelopes: Sequence[tuple[Peer, Envelope]],
         known: KnownFaults,
+        deferred_names: Container[str],
     ) -> list[tuple[Peer, Envelope]]:
         """Pass the new rows of `slot` to `matcher`, and return the envelopes to send.
 
         Args:
             start: The first row of `graph` that the previous call lacked.
             envelopes: Those that have arrived since, with their senders.
+            deferred_names: The peers that get no envelope now.
         """
         directory, code_peers = self._directory, self._directory.map_codes(graph.bank_codes)
         counterparties = self._replace_channels(graph, slot)
@@ -99,7 +101,8 @@ class Exchange:
         for peer, channel in channels.items():
             groups = (export.groups if channel.sent_count else histories).get(peer.index, [])
             groups = [each for each in groups if each.key_kind in channel.peer_key_kinds]
-            results += [(peer, each) for each in channel.create_envelopes(status, groups)]
+            created = channel.create_envelopes(status, groups, peer.name in deferred_names)
+            results += [(peer, each) for each in created]
         return results
 
     def _replace_channels(self, graph: Graph, slot: int) -> list[int]:

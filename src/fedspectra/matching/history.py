@@ -22,16 +22,18 @@ from fedspectra.matching.ledger import (
 from fedspectra.protocol.evidence import SLOTS_PER_DAY
 
 DAY_COUNT = 7
-ALL_ROWS, FAILED_ROWS, UNMATCHED_ROWS, ROWS_PER_SLOT = range(4)
+ALL_ROWS, FAILED_ROWS, UNMATCHED_ROWS, NEARBY_FAILURES = range(4)
 COUNTS_SHAPE = (DAY_COUNT, 4, 2, 2, 2)
 """[age in days, one of the four measures above, holder, direction, is bulk]. A debit also fails if
-it is `DELAYED`, since batch clearing can keep it in flight beyond the window."""
+it is `DELAYED`, since batch clearing can keep it in flight beyond the window.
+`NEARBY_FAILURES` sums, over the failed rows, the failed share of the `_NEARBY_ROW_COUNT` before."""
 END_MARGIN_SLOTS = SLOTS_PER_DAY // 8
 """The latest rows of a history are not counted, because their counterparts may be merely late."""
 
 NO_ROWS = np.zeros(0, ROW)
 
 _START_MARGIN_SLOTS = _MIN_COUNTED_SLOTS = SLOTS_PER_DAY // 2
+_NEARBY_ROW_COUNT = 12
 _MIN_MATCHED_ROWS = 4
 _MIN_MATCHED_SHARE = 0.35
 _REFERENCE_PENALTY = 0.03
@@ -116,7 +118,6 @@ def _count_rows(
     that period, so the two banks' timestamps need not agree.
     """
     slots, states, is_counted = history["slot"], history["state"], np.zeros(len(history), np.bool_)
-    slot_counts = np.ones(2)
     for holder in (OWN, PEER):
         is_held = (history["holder"] == holder) & (states != DISCARDED)
         if len(matched := slots[is_held & (states != UNMATCHED)]):
@@ -125,7 +126,6 @@ def _count_rows(
             first, last = first + _START_MARGIN_SLOTS, matched[-1 - trimmed_count]
             last = min(last, slot - END_MARGIN_SLOTS)
             is_counted |= is_held & (slots >= first) & (slots <= last)
-            slot_counts[holder] = max(last - first, SLOTS_PER_DAY)
     for excluded in excluded_slots:
         is_counted &= (slots < excluded.start) | (slots >= excluded.stop)
     if is_counted.any() and np.ptp(slots[is_counted]) < _MIN_COUNTED_SLOTS:
@@ -134,7 +134,12 @@ def _count_rows(
     cells = days * 8 + history["holder"] * 4 + history["direction"] * 2 + history["is_bulk"]
     is_unmatched = states == UNMATCHED
     has_failed = is_unmatched | ((states == DELAYED) & (history["direction"] == DEBIT))
-    masks = (is_counted, is_counted & has_failed, is_counted & is_unmatched)
-    counts = [np.bincount(cells[mask], minlength=8 * DAY_COUNT).reshape(-1, 8) for mask in masks]
-    measures = np.stack([*counts, counts[0] / slot_counts.repeat(4)], axis=1, dtype=np.float32)
-    return measures.reshape(COUNTS_SHAPE)
+    is_counted &= history["is_repeat"] == 0
+    order = np.flatnonzero(is_counted)[np.argsort(cells[is_counted], kind="stable")]
+    cells, has_failed = cells[order], has_failed[order]
+    indices, failed_counts = np.arange(len(cells)), np.append(0, has_failed.cumsum())
+    starts = np.maximum(indices - _NEARBY_ROW_COUNT, cells.searchsorted(cells))
+    nearby_shares = (failed_counts[:-1] - failed_counts[starts]) / np.maximum(indices - starts, 1)
+    weights = (None, has_failed, is_unmatched[order], has_failed * nearby_shares)
+    counts = [np.bincount(cells, each, 8 * DAY_COUNT).reshape(-1, 8) for each in weights]
+    return np.stack(counts, axis=1, dtype=np.float32).reshape(COUNTS_SHAPE)

@@ -15,6 +15,8 @@ _FULL_PEER_COUNT = 24
 """Among fewer peers, even the best may lack some rows, so lasting extra rows need a higher rate."""
 _MAX_PAIR_ROWS = 7000
 """A pair with more rows in the history has no greater weight."""
+_MIN_FLOOR_SHARE = 0.5
+"""Lasting extra rows must explain this share of the median pair's. A fault is alike in all."""
 _MIN_DAY_ROWS = 5
 _MIN_EARLIER_DAYS = 2
 _MAX_VOLUME_CHANGE = 0.25
@@ -73,6 +75,7 @@ def _search_pairs(
         if (
             lowest.min() > lasting_rate
             and medians.max() < parameters.direction_ratio * medians.min()
+            and (holder != OWN or medians.min() > _MIN_FLOOR_SHARE * _compute_median_share(pairs))
             and not _has_agreeing_peers(pairs, holder, medians.min())
         ):
             return rates + float(medians.min())
@@ -101,6 +104,13 @@ def _search_pairs(
             rises = (shares[:index] - shares[earlier].min(axis=0))[:, is_faulty].min(axis=1)
             rates[days[:index]] = np.outer(rises.clip(0), is_faulty)
     return rates
+
+
+def _compute_median_share(pairs: Sequence[PairHistory]) -> float:
+    """Return the median pair's unmatched share of own credits."""
+    counts = np.array([each.counts[:, :, OWN, CREDIT].sum(axis=(0, 2)) for each in pairs])
+    shares = counts[:, UNMATCHED_ROWS] / np.maximum(counts[:, ALL_ROWS], 1)
+    return float(np.median(shares - [each.keyless_shares[OWN] for each in pairs]))
 
 
 def _has_agreeing_peers(pairs: Sequence[PairHistory], holder: int, rate: float) -> bool:

@@ -15,8 +15,10 @@ ACCOUNTS, REFERENCE = KEY_KINDS = 0, 1
 WINDOW_SLOTS = 3 * SLOTS_PER_DAY // 2
 """The age up to which a row is evidence."""
 PENDING_SLOTS = 5 * SLOTS_PER_DAY
-"""The age up to which a row can match. Batch clearing can pause for a weekend and two holidays."""
+"""The age up to which a debit can match. Batch clearing can pause for a weekend and two holidays.
+A credit can only within `WINDOW_SLOTS`, or else old ones would take the debits in flight."""
 PROMPT_SLOTS = 6
+MAX_LEAD = 255
 
 ROW = np.dtype(
     [
@@ -27,9 +29,12 @@ ROW = np.dtype(
         ("holder", "u1"),
         ("direction", "u1"),
         ("is_bulk", "u1"),
+        ("is_repeat", "u1"),  # Another transfer of its export and pair represents its account.
         ("state", "u1"),
-        ("peer_excess", "u1"),  # A share code. See `Parameters.lasting_excess`.
-        ("expected_match", "u1"),  # Its chance to have matched without a fault, in 255ths, or 0.
+        ("lead", "u1"),  # The slots by which its counterpart preceded it, up to `MAX_LEAD`.
+        ("series", "u1"),  # `rate_rows` sets this field and the next two.
+        ("share_code", "u1"),
+        ("limit_code", "u1"),
     ],
     align=True,
 )
@@ -38,8 +43,11 @@ UNMATCHED, PROMPT, DELAYED, DISCARDED = range(4)
 MATCH = np.dtype([("own_slot", "i4"), ("peer_slot", "i4"), ("earlier_row", "i4")])
 """Two matching rows. `earlier_row` is the index in `Ledger.rows` of the first to arrive, or -1."""
 _UNMATCHED_ROW = np.dtype([("cell", "i8"), ("serial", "i8"), ("slot", "i4"), ("holder", "i4")])
-_DELAYED_MATCH = np.dtype([*_UNMATCHED_ROW.descr, ("later_serial", "i8"), ("later_slot", "i8")])
+_DELAYED_MATCH = np.dtype(
+    [*_UNMATCHED_ROW.descr, ("later_serial", "i8"), ("later_slot", "i4"), ("expiry_slot", "i4")]
+)
 _REVISION_SLOTS = 36
+"""A delayed match can be revised for as long as its delay, but at most this if the debit led."""
 
 Records = NDArray[np.void]
 
@@ -49,7 +57,7 @@ class _Pending(NamedTuple):
 
     unmatched: Records = np.zeros(0, _UNMATCHED_ROW)
     delayed: Records = np.zeros(0, _DELAYED_MATCH)
-    """The `DELAYED` matches of the last `_REVISION_SLOTS`."""
+    """The `DELAYED` matches that can still be revised."""
 
 
 class Ledger:
@@ -151,12 +159,14 @@ def _merge_rows(
             cursor += 1
         while delayed_cursor < len(old_delayed) and old_delayed[delayed_cursor]["cell"] <= cell:
             delayed[delayed_size] = old_delayed[delayed_cursor]
-            delayed_size += delayed[delayed_size]["later_slot"] > present_slot - _REVISION_SLOTS
+            delayed_size += delayed[delayed_size]["expiry_slot"] > present_slot
             delayed_cursor += 1
         if position == len(cells):
             break
         row, serial = rows[indices[position]], first_serial + indices[position]
         slot, holder = row["slot"], row["holder"]
+        while size and row["direction"] == DEBIT and _is_expired(unmatched[size - 1], cell, row):
+            size -= 1
         other, revised = unmatched[max(size - 1, 0)], delayed[max(delayed_size - 1, 0)]
         if size and other["cell"] == cell and other["holder"] != holder:
             other_slot, other_serial = other["slot"], other["serial"]
@@ -166,12 +176,13 @@ def _merge_rows(
                 added["cell"], added["serial"] = cell, other_serial
                 added["slot"], added["holder"] = other_slot, other["holder"]
                 added["later_slot"], added["later_serial"] = slot, serial
+                max_delay = PENDING_SLOTS if row["direction"] == DEBIT else _REVISION_SLOTS
+                added["expiry_slot"] = slot + min(slot - other_slot, max_delay)
                 delayed_size += 1
         elif (
             delayed_size
             and (revised["cell"], revised["holder"]) == (cell, holder)
-            and slot - revised["later_slot"]
-            < min(revised["later_slot"] - revised["slot"], _REVISION_SLOTS)
+            and slot < revised["expiry_slot"]
         ):
             other_slot, other_serial = revised["later_slot"], revised["later_serial"]
             _set_fields(unmatched[size], cell, revised["serial"], revised["slot"], holder)
@@ -183,6 +194,7 @@ def _merge_rows(
             size += 1
             continue
         row["state"] = PROMPT if abs(slot - other_slot) <= PROMPT_SLOTS else DELAYED
+        row["lead"] = min(max(slot - other_slot, 0), MAX_LEAD)
         _set_state(rows, other_serial - first_serial, row["state"])
         match = matches[match_count]
         match["own_slot"] = slot if holder == OWN else other_slot
@@ -206,6 +218,13 @@ def _discard_reversals(unmatched: Records, rows: Records, first_serial: int) -> 
             if debit["slot"] <= credit["slot"]:
                 _set_state(rows, debit["serial"] - first_serial, DISCARDED)
                 _set_state(rows, credit["serial"] - first_serial, DISCARDED)
+
+
+@compile_inline_kernel
+def _is_expired(entry: np.void, cell: int, debit: np.void) -> bool:
+    """Return whether `entry` is a credit in the `cell` of `debit`, but too old to match it."""
+    is_credit = entry["cell"] == cell and entry["holder"] != debit["holder"]
+    return bool(is_credit and debit["slot"] - entry["slot"] > WINDOW_SLOTS)
 
 
 @compile_inline_kernel

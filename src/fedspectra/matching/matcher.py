@@ -6,26 +6,19 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.matching.alarms import NO_ALARM, Alarm, find_alarm
-from fedspectra.matching.baseline import compute_baseline, sum_healthy_counts
-from fedspectra.matching.envelopes import Status
-from fedspectra.matching.evidence import (
-    AGE_EDGES,
-    FAULT_RATES,
-    SHARES_SHAPE,
-    Expectations,
-    build_ratio_table,
-    encode_shares,
-    sum_evidence,
-)
-from fedspectra.matching.history import NO_ROWS, ROWS_PER_SLOT, KnownFaults, PairHistory
+from fedspectra.matching.alarms import NO_ALARM, Alarm, AlarmState, KnownFault
+from fedspectra.matching.baseline import SUMS_SHAPE, compute_baseline, sum_healthy_counts
+from fedspectra.matching.envelopes import Episode, Status
+from fedspectra.matching.episodes import MAX_EPISODE_COUNT, find_episodes
+from fedspectra.matching.evidence import FAULT_RATES, build_ratio_table, sum_excess, sum_ratios
+from fedspectra.matching.expectations import BATCH, EPISODE, Expectations, rate_rows
+from fedspectra.matching.history import NO_ROWS, KnownFaults, PairHistory
 from fedspectra.matching.history_faults import find_history_faults
 from fedspectra.matching.ledger import (
     CREDIT,
     DEBIT,
     HOLDERS,
     OWN,
-    PEER,
     UNMATCHED,
     WINDOW_SLOTS,
     Ledger,
@@ -33,6 +26,7 @@ from fedspectra.matching.ledger import (
 )
 from fedspectra.matching.parameters import Parameters
 from fedspectra.matching.progress import ExportProgress, PeerLateness
+from fedspectra.matching.shares import SHARES, SHARES_SHAPE, encode_shares
 from fedspectra.protocol.evidence import SLOTS_PER_DAY
 
 _NO_PEER = -1
@@ -48,15 +42,6 @@ class Fault(NamedTuple):
     age: int
 
 
-class _KnownFault(NamedTuple):
-    """A fault that began in the slot `onset`, and was still open in `slot`."""
-
-    direction: int
-    rate: float
-    slot: int
-    onset: int
-
-
 class Matcher:
     """The evidence of one bank. Peers are numbered from 0.
 
@@ -67,30 +52,29 @@ class Matcher:
     """
 
     def __init__(self, slot: int, open_rates: dict[int, float], parameters: Parameters) -> None:
-        self._parameters, self._ratio_table = parameters, build_ratio_table(parameters)
-        self._slot = self._batch_slot = slot
+        self._parameters, self._ratio_table = parameters, build_ratio_table()
+        self._slot = self._batch_slot = self._assessed_slot = slot
         self._batch: dict[int, PairHistory] = {}
-        self._alarmed_holders: set[int] = set()
-        self._known_faults = {
-            holder: _KnownFault(CREDIT, rate, slot, slot) for holder, rate in open_rates.items()
-        }
+        self._states = [AlarmState(parameters) for _ in HOLDERS]
+        for holder, rate in open_rates.items():
+            self._states[holder].known_fault = KnownFault(CREDIT, rate, slot, slot)
         self._ledger, self._progress = Ledger(), ExportProgress(parameters, slot)
         self._lateness = PeerLateness()
-        self._counts = np.zeros((1, 2, 2, 2, 2))
-        self._usual_credits = np.zeros(1)
+        self._counts = np.zeros((1, *SUMS_SHAPE))
         self._baseline = compute_baseline(self._counts, parameters)
         self._peer_slots, self._peer_watermarks = np.zeros(1, np.int64), np.zeros(1, np.int64)
         self._peer_shares = np.zeros((1, *SHARES_SHAPE), np.uint8)
         self._shares = self._peer_shares[0].tobytes()
-        self._slot_limits = np.ones((2, WINDOW_SLOTS))
-        """By [holder, age]. An export after a long gap has a higher limit, as it has many jobs."""
+        self._peer_episodes = np.zeros((1, MAX_EPISODE_COUNT), EPISODE)
+        self._episodes: tuple[Episode, ...] = ()
+        """With `_shares`: what `assess_rows` has found in `_assessed_slot`."""
 
     def replace_peers(self, pairs: Mapping[int, PairHistory], known: KnownFaults) -> None:
         """Start again with the peers of `pairs`, and search their histories for a fault."""
         peer_count, slot = max(pairs) + 1, self._slot
         self._lateness.add_peers(peer_count)
         self._counts = _extend_array(self._counts, peer_count)
-        self._usual_credits = _extend_array(self._usual_credits, peer_count)
+        self._peer_episodes = _extend_array(self._peer_episodes, peer_count)
         self._peer_slots = _extend_array(self._peer_slots, peer_count)
         self._peer_watermarks = _extend_array(self._peer_watermarks, peer_count)
         self._peer_shares = _extend_array(self._peer_shares, peer_count)
@@ -102,7 +86,6 @@ class Matcher:
         rates = self._search_batch(known)
         for peer, pair in self._batch.items():
             self._counts[peer] = sum_healthy_counts(pair.counts, rates)
-            self._usual_credits[peer] = pair.counts[:, ROWS_PER_SLOT, PEER, CREDIT, 0].sum()
         self._baseline = compute_baseline(self._counts, self._parameters)
 
     def _search_batch(self, known: KnownFaults) -> NDArray[np.float64]:
@@ -119,7 +102,7 @@ class Matcher:
             direction = CREDIT if rates[:, CREDIT].any() else DEBIT
             rate = float(np.median(rates[: max(day_count - 1, 1), direction]))
             onset = self._batch_slot - SLOTS_PER_DAY * day_count
-            self._known_faults[holder] = _KnownFault(direction, rate, self._batch_slot, onset)
+            self._states[holder].known_fault = KnownFault(direction, rate, self._batch_slot, onset)
         return all_rates
 
     def add_rows(self, slot: int, rows: Records, statuses: dict[int, Status]) -> None:
@@ -134,20 +117,28 @@ class Matcher:
             self._peer_watermarks[peers] = [min(each.watermark, slot) for each in values]
             shares = np.frombuffer(b"".join(each.shares for each in values), np.uint8)
             self._peer_shares[peers] = shares.reshape(-1, *SHARES_SHAPE)
+            self._peer_episodes["rate"][peers] = 0
+            for peer, status in statuses.items():
+                for index, (holder, first_age, last_age, rate) in enumerate(status.episodes):
+                    # An episode that reaches the present can continue.
+                    slots = status.slot - first_age, status.slot - (last_age or -WINDOW_SLOTS)
+                    self._peer_episodes[peer, index] = holder, *slots, FAULT_RATES[rate]
         rows["slot"] = np.minimum(rows["slot"], slot)
-        limits = self._slot_limits[OWN]
-        if elapsed := min(slot - self._slot, WINDOW_SLOTS):
-            limits[elapsed:] = limits[:-elapsed]
-            limits[:elapsed] = (slot - self._progress.export_slot) ** (1 / 3)
         self._slot = slot
         matches = self._ledger.add_rows(rows, slot)
-        own_count = int(np.count_nonzero(rows["holder"] == OWN))
-        self._progress.record_rows(slot, self._ledger.rows, rows, matches, own_count)
+        self._progress.record_rows(slot, self._ledger.rows, rows, matches)
         self._lateness.record_rows(self._ledger.rows, rows, matches, watermarks)
 
     def get_status(self) -> Status:
         """Return the status for the peers, with the shares of the latest `assess_rows`."""
-        return Status(self._slot, self._progress.predict_watermark(self._slot), self._shares)
+        elapsed = self._slot - self._assessed_slot
+        episodes = tuple(
+            (holder, min(first + elapsed, WINDOW_SLOTS), last and last + elapsed, rate)
+            for holder, first, last, rate in self._episodes
+            if last + elapsed < WINDOW_SLOTS
+        )
+        watermark = self._progress.predict_watermark(self._slot)
+        return Status(self._slot, watermark, self._shares, episodes)
 
     def assess_rows(self) -> dict[int, Fault | None]:
         """Return the fault that each holder's rows show.
@@ -155,29 +146,39 @@ class Matcher:
         Unmatched `OWN` rows are extra rows, and unmatched `PEER` rows are missing ones. A holder
         without any evidence is absent.
         """
-        progress, rows = self._progress, self._ledger.rows
+        progress, rows, parameters = self._progress, self._ledger.rows, self._parameters
+        slot, late_shares = self._slot, progress.compute_late_shares()
         expectations = Expectations(
-            self._slot,
+            slot,
             self._baseline,
-            self._usual_credits.sum(),
-            progress.get_watermark(),
+            progress.export_gaps,
             progress.latest_slot,
-            progress.compute_late_shares(),
+            progress.is_due,
+            late_shares,
             self._lateness.compute_shares(),
             self._peer_slots,
             self._peer_watermarks,
             self._peer_shares,
+            self._peer_episodes,
         )
-        table, parameters = self._ratio_table, self._parameters
-        ratios, sums = sum_evidence(rows, expectations, table, _NO_PEER, parameters)
-        self._shares = encode_shares(sums, expectations).tobytes()
-        faults = {
-            holder: self._find_fault(holder, ratios, sums, expectations)
-            for holder in HOLDERS
-            if ratios[holder].any() or (holder in self._known_faults and self._counts.any())
+        rate_rows(rows, expectations, parameters)
+        episodes = find_episodes(rows, slot, len(self._counts), self._ratio_table, parameters)
+        self._assessed_slot, self._episodes = slot, tuple(episodes)
+        shares = encode_shares(rows, slot, self._peer_watermarks, late_shares[CREDIT])
+        self._shares = shares.tobytes()
+        ratios = sum_ratios(rows, expectations, self._ratio_table, _NO_PEER, parameters)
+        return {
+            holder: self._find_fault(holder, ratios, expectations)
+            for holder, state in enumerate(self._states)
+            if ratios[holder, :, : BATCH + holder].any()
+            or (state.known_fault and self._counts.any())
         }
-        self._alarmed_holders = {holder for holder, fault in faults.items() if fault}
-        return faults
+
+    def count_healthy_slots(self) -> int:
+        """Return the slots since the end of a fault whose alarm has just closed, or else 0."""
+        slots = [each.end_slot for each in self._states if each.has_just_closed(self._slot)]
+        is_open = any(each.is_open for each in self._states)
+        return 0 if is_open or not slots else self._slot - max(slots)
 
     def find_extra_rows(self, fault: Fault) -> NDArray[np.uint32]:
         """Return the `position` of each own row that `fault` of `assess_rows` has likely added.
@@ -188,46 +189,38 @@ class Matcher:
         rows = rows[(rows["holder"] == OWN) & (rows["slot"] >= self._slot - fault.age - 1)]
         cells = rows["peer"].astype(np.int64) << 17 | rows["hash"].astype(np.int64) << 1
         cells |= rows["direction"]
-        is_unmatched, matched = rows["state"] == UNMATCHED, rows["expected_match"] / 255
+        is_unmatched = rows["state"] == UNMATCHED
+        matched = 1 - SHARES[rows["limit_code"]]
         faulty = matched * fault.rate
         is_extra = is_unmatched & (faulty >= _MIN_EXTRA_PROBABILITY * (1 - matched + faulty))
         is_extra &= (rows["slot"] >= self._slot - fault.age) & ~np.isin(cells, cells[~is_unmatched])
         return np.asarray(rows["position"][is_extra])
 
     def _find_fault(
-        self,
-        holder: int,
-        ratios: NDArray[np.float32],
-        sums: NDArray[np.float64],
-        expectations: Expectations,
+        self, holder: int, ratios: NDArray[np.float32], expectations: Expectations
     ) -> Fault | None:
-        """Return the fault in the rows of `holder`, given the results of `sum_evidence`."""
-        alarm, parameters = self._find_alarm(ratios, holder, 1.0), self._parameters
-        if alarm.direction == NO_ALARM:
-            return None
-        rate, known = float(FAULT_RATES[alarm.rate_index]), self._known_faults.get(holder)
-        if known and alarm.age >= self._slot - known.slot:
-            return Fault(rate, self._slot - known.onset)
-        bin_count = AGE_EDGES.searchsorted(alarm.age, "right")
-        worst_peer = int(sums[holder, alarm.direction, :bin_count, 1].sum(axis=0).argmax())
-        rows, table = self._ledger.rows, self._ratio_table
-        others, _ = sum_evidence(rows, expectations, table, worst_peer, parameters)
-        confirmed = self._find_alarm(others, holder, parameters.single_peer_factor)
-        return None if confirmed.direction == NO_ALARM else Fault(rate, alarm.age)
-
-    def _find_alarm(self, ratios: NDArray[np.float32], holder: int, weight: float) -> Alarm:
-        """Return `find_alarm` for the `ratios` of `holder`, if they count `weight` times."""
-        parameters, known = self._parameters, Alarm()
-        if fault := self._known_faults.get(holder):
-            rate_index = int(np.abs(np.log(FAULT_RATES / max(fault.rate, 1e-3))).argmin())
-            known = Alarm(fault.direction, rate_index, int(self._slot - fault.slot))
-        level = parameters.alarm_level / weight
-        if holder in self._alarmed_holders:
-            level *= parameters.open_level_factor
-        if holder == OWN:
-            level /= parameters.own_row_weight
-        limits = self._slot_limits[holder] * parameters.slot_limit
-        return find_alarm(ratios[holder], limits, level, known, parameters)
+        """Decide whether the rows of `holder` show a fault, given the result of `sum_ratios`."""
+        state, parameters, slot, fault = self._states[holder], self._parameters, self._slot, None
+        # An export after a long gap has a higher limit, as it has many jobs.
+        limits = parameters.slot_limit * np.cbrt(expectations.export_gaps ** (holder == OWN))
+        weight = parameters.own_row_weight if holder == OWN else 1.0
+        alarm = state.find_alarm(slot, ratios[holder], limits, weight)
+        if alarm.direction != NO_ALARM:
+            rows, period = self._ledger.rows, (slot - alarm.age, slot - alarm.last_age)
+            counts, excess = sum_excess(rows, len(self._counts), holder, alarm.direction, *period)
+            # Without rows yet, as after a restart, this is the rate of the hypothesis.
+            rate = (excess.sum() + FAULT_RATES[alarm.rate_index]) / (counts.sum() + 1)
+            fault = Fault(float(np.clip(rate, FAULT_RATES[0], 1)), alarm.age)
+            if (known := state.known_fault) and alarm.age >= slot - known.slot:
+                fault = fault._replace(age=slot - known.onset)
+            else:
+                worst_peer, table = int(excess.argmax()), self._ratio_table
+                others = sum_ratios(rows, expectations, table, worst_peer, parameters)[holder]
+                weight *= parameters.single_peer_factor
+                if not state.confirm_alarm(slot, others[: alarm.age + 1], limits, weight):
+                    alarm, fault = Alarm(), None
+        state.record_alarm(slot, alarm)
+        return fault
 
 
 def _extend_array(array: NDArray[Any], length: int) -> NDArray[Any]:

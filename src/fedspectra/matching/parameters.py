@@ -6,40 +6,45 @@ from typing import NamedTuple
 class Parameters(NamedTuple):
     """A named tuple, so that kernels can take it. Levels and limits are log likelihood ratios."""
 
-    watermark_quantile: float = 0.8
-    """An export has reached this quantile of the slots of the rows that it matched."""
-    pause_factor: float = 2.0
+    watermark_trim: float = 0.2
+    """An export has reached the slots of the rows that it matched, but for this share of one."""
+    pause_factor: int = 2
     """A gap between two exports is a pause if it exceeds this multiple of the median gap."""
-    max_hold_slots: int = 36
-    """After a pause, the watermark is held for two thirds of its length, up to this."""
-    hold_row_count: float = 30.0
-    """It is also held until this many further sampled rows have arrived."""
-    backlog_factor: float = 10.0
-    """Multiplies an unusual rate of late rows, so that a slowly draining backlog is covered."""
-    backlog_share: float = 0.2
-    """Late rows are a backlog if one export delivers this share of their slot."""
+    drain_factor: float = 3.0
+    """A backlog may take this multiple of its length to drain."""
+    max_grace_slots: int = 36
+    """A backlog may stop draining for a quarter of its length, up to this."""
     bulk_factor: float = 1.8
     """An export with this multiple of the usual rate in one direction is a bulk posting."""
-    bulk_delay_slots: int = 36
-    """How long after the other bank's watermark the rows of a bulk posting are due."""
-    bulk_tolerance: float = 5.0
-    """Multiplies the baseline of bulk rows, because whole jobs are unmatched at once."""
-    max_bulk_allowance: float = 0.35
-    """The most that the baseline of a peer's other credits grows for unrecognized bulk rows."""
-    pair_floor: float = 0.25
-    """The baseline of single credits is at least this share of that of all the pair's credits."""
+    leading_slots: int = 36
     leading_share: float = 0.6
-    """Up to this share of the credits from batch clearing can precede their debits."""
-    stalled_shares: tuple[float, float] = (0.85, 0.6)
+    """Up to this share of a posting's credits can precede their debits, by `leading_slots`."""
+    batch_share: float = 0.25
+    """A peer's credits of one slot are a batch if this share of their debits is older."""
+    job_tolerance: float = 5.0
+    """Multiplies the excess of the bulk rows' baseline, as whole jobs are unmatched at once."""
+    late_slot_share: float = 0.2
+    """A slot adds at most the logarithm of this over its usual late share. It can be all late."""
+    stalled_shares: tuple[float, float] = (0.85, 0.8)
     """By direction: a recent slot whose peer rows are unmatched above this may be merely late."""
     prior_row_count: float = 50.0
     """The weight of the bank's mean in the baseline of one pair."""
-    tolerance_exponents: tuple[float, float] = (2.0, 1.6)
-    """By direction: a healthy matched share can fall to this power of the expected one."""
+    prior_failure_count: float = 0.3
+    """Added to a pair's failed rows, because a small peer cannot report a weak fault."""
+    baseline_tolerance: float = 1.35
+    dispersion_tolerance: float = 1.0
+    """The baseline of credits can rise by `baseline_tolerance`, plus so many deviations."""
+    late_tolerance: float = 1.6
+    """The factor by which a late share, or the rate of a peer's episode, can rise."""
+    debit_tolerance: float = 2.0
+    """The same for all that explains an unmatched debit."""
     tolerance_floor: float = 0.002
     """An unmatched share that is always tolerated."""
-    lasting_excess: float = 0.04
-    """A row keeps an excess above this that its peer has once reported for its slot."""
+    episode_level: float = 5.0
+    """The evidence from which the peers are told of a possible fault."""
+    vendor_share: float = 0.3
+    common_level: float = 2.5
+    """An episode also needs this evidence against faults at that share of the peers."""
     unreported_slots: int = 4
     """The peers have not yet reported their own faults in so many of the latest slots."""
     faulty_peer_share: float = 0.1
@@ -51,15 +56,22 @@ class Parameters(NamedTuple):
     """The most that a slot adds to an alarm that rests on the peers' debits alone."""
     slow_slot_limit: float = 0.4
     """The most evidence of a slot whose rows a posting outage could explain."""
+    altered_share: float = 1.0
+    support_share: float = 0.8
+    """The peers' debits and batches can add this share of the evidence of the other credits."""
     own_row_weight: float = 1.2
     """Multiplies the evidence of the bank's own rows, which its own lateness cannot cause."""
     alarm_level: float = 11.0
-    single_peer_factor: float = 1.5
+    single_peer_factor: float = 1.8
     """The evidence without the most discordant peer must reach `alarm_level` over this."""
     open_level_factor: float = 0.6
     """Multiplies `alarm_level` while there is an alarm, so that a weak one does not flap."""
+    return_slots: int = 36
+    """That factor lasts for so many more slots. A fault that returns in them is intermittent."""
+    intermittent_recovery_slots: int = 24
     recovery_level: float = 8.0
-    recovery_slots: int = 9
+    lower_recovery_factor: float = 2.0
+    recovery_slots: int = 7
     """A fault has ended after this many slots with `recovery_level` of evidence against it."""
     history_deviation: float = 3.5
     """A share in the history must exceed its limit by so many standard errors."""

@@ -1,9 +1,8 @@
 """How far the bank's own export is complete, as its peers' rows show."""
 
-import math
 import statistics
 from collections import deque
-from typing import NamedTuple
+from dataclasses import dataclass
 
 import numpy as np
 from numpy.typing import NDArray
@@ -21,133 +20,169 @@ _INITIAL_LATE_SHARES = 0.4 * 0.5 ** np.arange(4)
 _INITIAL_EXPORT_COUNT = 6
 _MAX_LEAD_SLOTS = 2
 """A peer's row that arrives later than this after the bank's says nothing about the export."""
+_MIN_DRAIN_SPEED = 0.1
+"""A backlog drains if an export has this share of the rows of its mean slot. Fewer can collide."""
+_AWAITED, _EXPORTED, _JUST_EXPORTED = range(3)
+"""Credits that did not follow their debits, those of them that have matched since, and all the
+rows that have matched in the present slot."""
 
 
-class _Hold(NamedTuple):
-    """Keeps the watermark at `watermark` until both the slot and the row count are reached."""
+@dataclass
+class _Backlog:
+    """The slots `first` to `last`, which the watermark has passed in one step."""
 
-    watermark: int
-    release_slot: int
-    release_row_count: float
+    first: int
+    last: int
+    grace_slot_count: int
+    idle_slot_count: int = 0
+    """For how long the bank has exported other rows only."""
 
 
 class ExportProgress:
-    """The bank's watermark, and the share of the peers' rows before it that are merely late.
+    """Which of the peers' rows are due at the bank, and the share of them that is merely late.
 
-    A backlog can drain beside live rows. So the watermark is held after a pause, until a backlog
-    would have begun to arrive. From then on, the late shares cover it.
+    The watermark follows the matched rows. When it jumps, the slots between can be a backlog that
+    drains beside the live rows, in any order. They are due once it has stopped draining. Those
+    after its last exported row are due one by one, at the pace of the slowest tolerated drain.
     """
 
     def __init__(self, parameters: Parameters, slot: int) -> None:
         self._parameters = parameters
         self.latest_slot = slot
         """The latest slot of the peers' rows that the export has reached."""
-        self.export_slot = slot
+        self.export_slot = self._slot = slot
         """The slot in which the bank's latest rows arrived."""
+        self.is_due = np.ones(WINDOW_SLOTS, np.bool_)
+        """By the age of the peers' rows at `latest_slot`."""
+        self.export_gaps = np.ones(WINDOW_SLOTS)
+        """By present age: the slots since the bank's previous export."""
         self._matched_slots = np.zeros(0, np.int32)
-        """The slots of the matches since that arrival."""
-        self._row_count, self._was_prompt = 0, False
-        self._gaps: deque[int] = deque(maxlen=15)
-        self._holds: deque[_Hold] = deque()
-        self._late_counts = np.zeros((2, 2, WINDOW_SLOTS))
-        """Decaying counts of matches, by [usual or recent, direction, age of the peer's row]."""
-        self._peer_counts = np.zeros((2, 2, 1))
+        """The slots of the matches since `export_slot`."""
+        self._was_prompt = False
+        self._gaps: deque[int] = deque([1], maxlen=15)
+        self._backlogs: list[_Backlog] = []
+        self._counts = np.zeros((3, WINDOW_SLOTS))
+        """The peers' rows by [`_AWAITED`, `_EXPORTED` or `_JUST_EXPORTED`, present age]."""
+        self._late_counts = np.zeros((2, WINDOW_SLOTS))
+        """Decaying counts of the rows that matched after they were due, by [direction, age]."""
+        self._peer_counts = np.zeros((2, 1))
         """The same for all of the peers' rows."""
 
-    def get_watermark(self) -> int:
-        """Return the slot up to which the peers' rows are due at this bank."""
-        return self._holds[0].watermark if self._holds else self.latest_slot
-
     def predict_watermark(self, slot: int) -> int:
-        """Return the watermark that the export of `slot` has once the peers' rows have arrived."""
+        """Return the slot up to which all rows are due, once the peers' rows of `slot` are in."""
+        if self._backlogs:
+            return self.latest_slot - 1 - int(np.flatnonzero(~self.is_due).max(initial=-1))
         is_prompt = self.export_slot == slot == self.latest_slot + 1 and self._was_prompt
-        return slot if is_prompt and not self._holds else self.get_watermark()
+        return slot if is_prompt else self.latest_slot
 
-    def record_rows(
-        self, slot: int, rows: Records, added: Records, matches: Records, own_count: int
-    ) -> None:
-        """Record that the ledger of `rows` got `added` in `slot`, which resulted in `matches`.
-
-        `own_count` of `added` are the bank's own.
-        """
-        if own_count:
-            self._record_export(slot, own_count)
-        if len(matches):
-            counts, sizes = _count_late_rows(rows, matches, self.latest_slot)
-            # Hashes that collide match a few rows of many slots, unlike a backlog.
-            backlog = counts * (counts >= self._parameters.backlog_share * sizes)
-            counts[CREDIT, _LAG_SLOTS:] -= backlog[CREDIT, _LAG_SLOTS:]
-            self._late_counts += counts, backlog
-        directions = added["direction"][(added["holder"] == PEER) & (added["is_bulk"] == 0)]
-        self._peer_counts += np.bincount(directions, minlength=2)[:, None]
+    def record_rows(self, slot: int, rows: Records, added: Records, matches: Records) -> None:
+        """Record that the ledger of `rows` got `added` in `slot`, which resulted in `matches`."""
+        if elapsed := min(slot - self._slot, WINDOW_SLOTS):
+            self._counts[:, elapsed:] = self._counts[:, :-elapsed]
+            self._counts[:, :elapsed] = self._counts[_JUST_EXPORTED] = 0
+            self.export_gaps[elapsed:] = self.export_gaps[:-elapsed]
+            self.export_gaps[:elapsed] = slot - self.export_slot
+        self._slot = slot
+        if slot > self.export_slot and (added["holder"] == OWN).any():
+            self._record_export()
+        state = self.is_due, self._counts, self._late_counts, self._peer_counts
+        _count_rows(rows, added, matches, slot, self.latest_slot, *state)
         if slot == self.export_slot and len(matches):
-            own, peer = matches["own_slot"], matches["peer_slot"]
-            slots = np.minimum(own, peer)[peer <= own + _MAX_LEAD_SLOTS]
-            self._matched_slots = slots = np.sort(np.append(self._matched_slots, slots))
-            if len(slots):
-                index = int(self._parameters.watermark_quantile * (len(slots) - 1))
-                self.latest_slot = max(self.latest_slot, int(slots[index]))
+            self._advance_watermark(matches)
+        if self._backlogs:
+            self.is_due[:] = True
+            self._backlogs = [each for each in self._backlogs if self._hold_backlog(each)]
 
     def compute_late_shares(self) -> NDArray[np.float64]:
         """Return the share of the peers' rows still to match, by [direction, age at `latest_slot`].
 
         In a steady state, the rows in flight at one age are those that match at a greater age.
         """
-        usual_counts, recent_counts = self._late_counts[:, :, ::-1].cumsum(axis=2)[:, :, ::-1]
-        usual_rows, recent_rows = self._peer_counts + 1
-        usual = usual_counts / usual_rows
-        backlog = np.maximum((recent_counts - 1.5) / recent_rows - 2 * usual - 0.01, 0)
-        backlog = np.maximum(backlog, backlog[CREDIT])  # Debits in flight can hide their backlog.
-        shares: NDArray[np.float64] = usual + self._parameters.backlog_factor * backlog
-        if len(self._gaps) < _INITIAL_EXPORT_COUNT:
+        shares = self._late_counts[:, ::-1].cumsum(axis=1)[:, ::-1] / (self._peer_counts + 1)
+        if len(self._gaps) <= _INITIAL_EXPORT_COUNT:
             shares[:, : len(_INITIAL_LATE_SHARES)] += _INITIAL_LATE_SHARES
-        return shares
+        return np.asarray(shares)
 
-    def _record_export(self, slot: int, row_count: int) -> None:
-        parameters, gap = self._parameters, slot - self.export_slot
-        self._was_prompt = gap <= 1 and self.latest_slot >= slot - 1
-        self.export_slot, self._row_count = slot, self._row_count + row_count
-        self._matched_slots = self._matched_slots[:0]
-        while self._holds and (
-            slot >= self._holds[0].release_slot
-            and self._row_count >= self._holds[0].release_row_count
-        ):
-            self._holds.popleft()
-        if gap > parameters.pause_factor * statistics.median_low(self._gaps or [1]):
-            release_slot = slot + min(gap * 2 // 3, parameters.max_hold_slots)
-            release_row_count = self._row_count + parameters.hold_row_count
-            self._holds.append(_Hold(self.latest_slot, release_slot, release_row_count))
-        if gap:
-            self._gaps.append(gap)
-        recent_decay = max(0.6, math.exp(-row_count / parameters.hold_row_count))
-        for index, decay in enumerate((1 - 1 / SLOTS_PER_DAY, recent_decay)):
-            self._late_counts[index] *= decay
-            self._peer_counts[index] *= decay
+    def _record_export(self) -> None:
+        gap = self._slot - self.export_slot
+        self._was_prompt = gap <= 1 and self.latest_slot >= self._slot - 1
+        self.export_slot, self._matched_slots = self._slot, self._matched_slots[:0]
+        self._gaps.append(gap)
+        for backlog in self._backlogs:
+            backlog.idle_slot_count += min(gap, self._compute_max_gap())
+        self._late_counts *= 1 - 1 / SLOTS_PER_DAY
+        self._peer_counts *= 1 - 1 / SLOTS_PER_DAY
+
+    def _compute_max_gap(self) -> int:
+        """Return the longest gap between two exports that is no pause."""
+        return self._parameters.pause_factor * statistics.median_low(self._gaps)
+
+    def _advance_watermark(self, matches: Records) -> None:
+        own, peer, parameters = matches["own_slot"], matches["peer_slot"], self._parameters
+        slots = np.minimum(own, peer)[peer <= own + _MAX_LEAD_SLOTS]
+        self._matched_slots = slots = np.sort(np.append(self._matched_slots, slots))
+        if not len(slots):
+            return
+        reached = int(
+            slots[int((1 - parameters.watermark_trim / self._gaps[-1]) * (len(slots) - 1))]
+        )
+        if (length := reached - self.latest_slot) > _MAX_LEAD_SLOTS:
+            is_pause = length > self._compute_max_gap()
+            grace = min(length // 4 + 1, parameters.max_grace_slots) * is_pause
+            self._backlogs.append(_Backlog(self.latest_slot + 1, reached, grace))
+        self.latest_slot = max(self.latest_slot, reached)
+
+    def _hold_backlog(self, backlog: _Backlog) -> bool:
+        """Clear `is_due` for the slots of `backlog` that are not; return whether it has any."""
+        ages = slice(self._slot - backlog.last, self._slot - backlog.first + 1)
+        awaited, exported, just_exported = self._counts[:, ages]
+        if not len(awaited):
+            return False
+        if just_exported.sum() > _MIN_DRAIN_SPEED * awaited.mean():
+            backlog.idle_slot_count = 0
+        idle_count = backlog.idle_slot_count - backlog.grace_slot_count
+        held_count = len(awaited)
+        if idle_count >= 0:
+            # The latest slots of which under a third of the rows have come.
+            held_count = int(np.append(0, (awaited - 3 * exported).cumsum()).argmax())
+            held_count -= int(idle_count / self._parameters.drain_factor)
+        start = self.latest_slot - backlog.last
+        self.is_due[start : start + max(held_count, 0)] = False
+        return held_count > 0
 
 
 @compile_kernel
-def _count_late_rows(
-    rows: Records, matches: Records, latest_slot: int
-) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
-    """Return the late `matches`, and all the peers' `rows` of their slots, by [direction, age].
-
-    Bulk rows are left out. A match is late if the export had reached its slot, `latest_slot`.
-    """
-    counts, sizes, max_age = np.zeros((2, WINDOW_SLOTS)), np.zeros((2, WINDOW_SLOTS)), -1
+def _count_rows(
+    rows: Records,
+    added: Records,
+    matches: Records,
+    slot: int,
+    latest_slot: int,
+    is_due: NDArray[np.bool_],
+    counts: NDArray[np.float64],
+    late_counts: NDArray[np.float64],
+    peer_counts: NDArray[np.float64],
+) -> None:
+    """Update the last three arguments, which are the fields of `ExportProgress`."""
+    for row in rows[len(rows) - len(added) :]:
+        if row["holder"] == PEER:
+            peer_counts[row["direction"]] += not row["is_bulk"]
+            if row["direction"] == CREDIT and slot - row["slot"] < WINDOW_SLOTS:
+                counts[_AWAITED, slot - row["slot"]] += not row["lead"]
     for match in matches:
-        age = latest_slot - match["peer_slot"]
-        if match["earlier_row"] >= 0 and match["own_slot"] > match["peer_slot"] and age >= 0:
-            row = rows[match["earlier_row"]]
-            if not row["is_bulk"] and age < WINDOW_SLOTS:
-                counts[row["direction"], age] += 1
-                max_age = max(max_age, age)
-    for row in rows[::-1]:
-        age = latest_slot - row["slot"]
-        if age > max_age and row["holder"] == OWN:
-            break
-        if row["holder"] == PEER and not row["is_bulk"] and 0 <= age <= max_age:
-            sizes[row["direction"], age] += 1
-    return counts, sizes
+        age, due_age = slot - match["peer_slot"], latest_slot - match["peer_slot"]
+        if (
+            match["earlier_row"] < 0
+            or match["own_slot"] < match["peer_slot"]
+            or age >= WINDOW_SLOTS
+        ):
+            continue
+        row = rows[match["earlier_row"]]
+        direction = row["direction"] ^ (row["holder"] == OWN)
+        counts[_EXPORTED, age] += direction == CREDIT
+        counts[_JUST_EXPORTED, age] += 1
+        if row["holder"] == PEER and not row["is_bulk"] and due_age >= 0 and is_due[due_age]:
+            late_counts[direction, due_age] += 1
 
 
 class PeerLateness:

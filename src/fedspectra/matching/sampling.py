@@ -9,6 +9,7 @@ import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
 from numpy.typing import NDArray
 
+from fedspectra.arrays import BoolArray
 from fedspectra.graph.version import Graph
 from fedspectra.matching.envelopes import Group
 from fedspectra.matching.keys import PairKey
@@ -23,6 +24,7 @@ _BANK_ROWS_PER_SLOT = 1000.0
 _COMPARED_EXPORT_COUNT = 24
 _CHUNK_ROW_COUNT = 1 << 20
 _TIME_SAMPLE_SIZE = 1 << 16
+_CELL_MULTIPLIER = 0x9E3779B1
 
 Indices = NDArray[np.int64]
 
@@ -136,7 +138,7 @@ class RowSampler:
 
     def _find_bulk(
         self, counts: Indices, gaps: Indices, earlier_rates: NDArray[np.float64]
-    ) -> tuple[NDArray[np.bool_], NDArray[np.float64]]:
+    ) -> tuple[BoolArray, NDArray[np.float64]]:
         """Return which `counts`, by [export, direction], are bulk postings, and the latest rates.
 
         `gaps` has the slots before each export, and `earlier_rates` the rates before the first.
@@ -179,8 +181,8 @@ def _iter_history(graph: Graph, code_peers: Indices) -> Iterator[_Rows]:
 def _sample_rows(
     graph: Graph, rows: _Rows, requests: Mapping[int, Request]
 ) -> tuple[Indices, Indices]:
-    """Return peer << 34 | age << 18 | key kind << 17 | direction << 16 | hash of sampled `rows`,
-    and their indices.
+    """Return peer << 35 | age << 19 | key kind << 18 | direction << 17 | is repeat << 16 | hash
+    of the sampled `rows`, and their indices.
 
     The hash and the sample are separate bits of a CBC-MAC of two blocks, which is a pseudorandom
     function: the two accounts or the reference, and then the amount and the key kind. The accounts
@@ -223,12 +225,28 @@ def _sample_rows(
         hashes, sample_bits = state.view("<i8").T
         cells = peers << 18 | rows.ages[selected] << 2 | kind << 1 | rows.directions[selected]
         is_sampled = sample_bits & ((1 << levels) - 1) == 0
-        samples.append((cells << 16 | hashes & 0xFFFF)[is_sampled])
-        sampled_indices.append(indices[is_sampled])
+        cells, hashes, indices = cells[is_sampled], hashes[is_sampled] & 0xFFFF, indices[is_sampled]
+        transfers = graph.read_transfers(indices, ())
+        is_repeat = find_repeats(cells, hashes, transfers.src, transfers.dst)
+        samples.append((cells << 1 | is_repeat) << 16 | hashes)
+        sampled_indices.append(indices)
     return np.concatenate(samples), np.concatenate(sampled_indices)
 
 
-def _split_groups(samples: Indices, is_bulk: NDArray[np.bool_]) -> dict[int, list[Group]]:
+def find_repeats(cells: Indices, hashes: Indices, *endpoints: NDArray[np.uint32]) -> BoolArray:
+    """Return whether each row shares one of its `endpoints` with a lesser hash in its cell.
+
+    One account's rows match or fail together, so only one transfer of them is evidence.
+    """
+    is_repeat = np.zeros(len(cells), np.bool_)
+    for nodes in endpoints:
+        keys = (cells * _CELL_MULTIPLIER + nodes) << 16 | hashes
+        keys = keys[order := keys.argsort()]
+        is_repeat[order] |= keys != keys[keys.searchsorted(keys & ~0xFFFF)]
+    return is_repeat
+
+
+def _split_groups(samples: Indices, is_bulk: BoolArray) -> dict[int, list[Group]]:
     """Return `samples` of `_sample_rows` as groups by peer. `is_bulk` is by [age, direction]."""
     groups: dict[int, list[Group]] = defaultdict(list)
     if len(samples):
@@ -236,7 +254,7 @@ def _split_groups(samples: Indices, is_bulk: NDArray[np.bool_]) -> dict[int, lis
         cells, hashes, flags = samples >> 16, samples.astype("<u2").tobytes(), is_bulk.tolist()
         bounds = [0, *(np.flatnonzero(cells[1:] != cells[:-1]) + 1).tolist(), len(cells)]
         for cell, (start, stop) in zip(cells[bounds[:-1]].tolist(), pairwise(bounds), strict=True):
-            age, kind, direction = cell >> 2 & 0xFFFF, cell >> 1 & 1, cell & 1
-            content = hashes[2 * start : 2 * stop]
-            groups[cell >> 18].append(Group(age, kind, direction, flags[age][direction], content))
+            age, kind, direction = cell >> 3 & 0xFFFF, cell >> 2 & 1, cell >> 1 & 1
+            fields = flags[age][direction], bool(cell & 1), hashes[2 * start : 2 * stop]
+            groups[cell >> 19].append(Group(age, kind, direction, *fields))
     return groups

@@ -1,6 +1,6 @@
 """A bank's part in matching: snapshots and envelopes in, evidence and envelopes out."""
 
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
 
 import numpy as np
 
@@ -59,6 +59,7 @@ class MatchingSession:
         time: float,
         envelopes: Sequence[tuple[Peer, Envelope]],
         entry: Contributor | None,
+        deferred_names: Container[str],
     ) -> list[tuple[Peer, Envelope]]:
         """Match the new rows of `graph` and of `envelopes`, and return those to send.
 
@@ -68,6 +69,7 @@ class MatchingSession:
             time: The Unix time, which counts as the arrival of the rows since the previous call.
             envelopes: Those that have arrived since that call, with their senders.
             entry: The latest decision about the bank.
+            deferred_names: The peers that get no envelope now. A later one has their rows.
         """
         incidents, slot = entry.incidents if entry else (), int(time // SLOT_SECONDS)
         earlier_parts, self._parts = self._parts, graph.transfer_parts
@@ -92,7 +94,7 @@ class MatchingSession:
             exchange = Exchange(self._directory, slot, rates, self._parameters)
         self._slot = max(self._slot, slot)
         known = self._describe_incidents(incidents)
-        results = exchange.exchange_rows(graph, start, self._slot, envelopes, known)
+        results = exchange.exchange_rows(graph, start, self._slot, envelopes, known, deferred_names)
         self._exchange = exchange
         return results
 
@@ -140,10 +142,13 @@ class MatchingSession:
             else Score(0.0)
             for holder, fault in faults.items()
         }
+        # The coordinators take the start of the interval that closes an alarm for the fault's end.
+        assert self._exchange is not None
+        slot_count = max(self._exchange.matcher.count_healthy_slots(), 1)
         interval = Interval(
             token=token,
             snapshot=graph.snapshot,
-            start_time=self._data_time - SLOT_SECONDS,
+            start_time=self._data_time - slot_count * SLOT_SECONDS,
             end_time=self._data_time,
             scores=scores,
         )

@@ -9,6 +9,7 @@ import msgspec
 from fedspectra.graph.version import Graph
 from fedspectra.matching.envelopes import Envelope
 from fedspectra.matching.keys import BankKey
+from fedspectra.matching.outbox import Outbox
 from fedspectra.matching.parameters import Parameters
 from fedspectra.matching.peers import Peer, PeerDirectory
 from fedspectra.matching.session import MatchingSession
@@ -28,6 +29,12 @@ class Bundle(msgspec.Struct, array_like=True, omit_defaults=True):
 
     counts: CountEnvelope | None = None
     hashes: list[Envelope] = []
+
+    @property
+    def has_history(self) -> bool:
+        """Whether it starts a pair's counts or hashes, and so is outside a round's budget."""
+        update = self.counts.update if self.counts else None
+        return bool(update and update.is_history) or any(i.sequence == 0 for i in self.hashes)
 
 
 _decoder = msgspec.msgpack.Decoder(Bundle)
@@ -62,6 +69,7 @@ class PeerSession:
             self._directory, matching_parameters
         )
         self.reconciler, self._counter = Reconciler(memory), RowCounter()
+        self._outbox = Outbox()
         self._counted: tuple[Timeline, list[str | None], Counts] | None = None
 
     def exchange_items(
@@ -81,9 +89,12 @@ class PeerSession:
                 logger.warning("%s: ignoring the counts of %s: %s", self._name, peer.name, error)
 
         bundles: dict[str, Bundle] = {}
+        outbox = self._outbox
         if self.matching:
             envelopes = [(peer, each) for peer, bundle in received for each in bundle.hashes]
-            for peer, envelope in self.matching.exchange_rows(graph, time, envelopes, entry):
+            for peer, envelope in self.matching.exchange_rows(
+                graph, time, envelopes, entry, outbox
+            ):
                 bundles.setdefault(peer.name, Bundle()).hashes.append(envelope)
         findings = None
         if is_final:
@@ -92,13 +103,16 @@ class PeerSession:
                 findings.evidence.update(self.matching.assess_rows(graph, entry))
         if counts:
             directory.request_keys(directory.get_peer(i).index for i in reconciler.reference_names)
-            names = {peer.name for peer in directory.keyed_peers}
+            names = {peer.name for peer in directory.keyed_peers if peer.name not in outbox}
             for name, each in reconciler.create_envelopes(names, is_final).items():
                 bundles.setdefault(name, Bundle()).counts = each
         items = directory.exchange_keys()
         for name, bundle in bundles.items():
-            items.append(directory.get_peer(name).encrypt_item(msgspec.msgpack.encode(bundle)))
-        return items, findings
+            item = directory.get_peer(name).encrypt_item(msgspec.msgpack.encode(bundle))
+            (items.append if bundle.has_history else outbox.add_item)(item)
+        if not is_final:
+            outbox.start_round(len(directory.peers) + 1)
+        return items + outbox.take_items(), findings
 
     def _open_replies(self, replies: Sequence[MailboxReply]) -> list[tuple[Peer, Bundle]]:
         """Return the valid bundles of `replies`, with their senders. Any other counts as lost."""

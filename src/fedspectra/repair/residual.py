@@ -79,16 +79,28 @@ def _measure_rates(graph: Graph, period: Period, sample: Sample) -> FaultRates:
     deficit = expected_count - is_recurring[is_inside].sum()
     min_deficit = max(MIN_Z_SCORE * math.sqrt(expected_count), _MIN_PHANTOM_RATE * expected_count)
     share = min(deficit / expected_count, _MAX_DROP_RATE) if deficit > min_deficit else 0.0
-    drop_rate = 0.0
-    if shift := find_reference_shift(start, end, first):
-        # One busy reference period must not make this one look like a drop.
-        shifts = shift * np.arange(1, min((start - first) // shift, _MAX_REFERENCE_COUNT) + 1)
-        usual_count = median_low(
-            [_is_in_period(transfers, (start - each, end - each)).sum() for each in shifts]
-        )
-        drop_rate = min(1 - (1 - share) * (is_inside.sum() + 1) / (usual_count + 1), _MAX_DROP_RATE)
+    drop_rate = (
+        1 - (1 - share) * ratio if (ratio := _compare_volume(transfers, (start, end))) else 0
+    )
+    drop_rate = min(drop_rate, _MAX_DROP_RATE)
     uniform_share = min(_measure_uniform_share(graph, period), share) if share else 0.0
     return _round_rates(drop_rate if drop_rate > _MIN_DROP_RATE else 0, share, uniform_share)
+
+
+def _compare_volume(transfers: Transfers, period: Period) -> float | None:
+    """Return the rows of `period` over those of the same hours earlier, if there are such hours.
+
+    The latest timestamp is left out. If it is a date, most of its rows may be yet to come.
+    """
+    assert transfers.timestamp is not None
+    (first, last), times = measure_time_range(transfers) or (0, 0), transfers.timestamp
+    start, end = period[0], min(period[1], float(times[times < last].max(initial=first)))
+    if end <= start or not (shift := find_reference_shift(start, end, first)):
+        return None
+    # One busy reference period must not make this one look like a drop.
+    shifts = shift * np.arange(min((start - first) // shift, _MAX_REFERENCE_COUNT) + 1)
+    count, *usual = (_is_in_period(transfers, (start - i, end - i)).sum() for i in shifts)
+    return float((count + 1) / (median_low(usual) + 1))
 
 
 def _measure_uniform_share(graph: Graph, period: Period) -> float:

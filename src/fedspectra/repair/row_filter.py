@@ -26,6 +26,8 @@ MIN_REPORTED_SHARE = 0.8
 MIN_BASELINE_ROW_COUNT = 1000
 _REASONS: tuple[Reason, ...] = ("repeated_id", "copy", "phantom", "unlikely_pair")
 _CHUNK_ROW_COUNT = 1 << 17
+_MIN_EXPLAINED_SHARE = 0.05
+"""Copies that are a smaller share of the diagnosed faulty rows are customers' own repeats."""
 
 
 @dataclass(frozen=True)
@@ -58,6 +60,9 @@ class RowFilter:
                 block_period, sample = period, (sample[0][is_other], sample[1][is_other])
         rate = fault.rate if fault.kind == "duplicate" and not block_period else 0.0
         copy_shares = estimate_copy_shares(sample[1], baseline[1] if baseline else None, rate)
+        faulty_count = len(sample[1]) * fault.rate / (1 + fault.rate)
+        if copy_shares[sample[1]].sum() < _MIN_EXPLAINED_SHARE * faulty_count:
+            copy_shares[:] = 0
         uses_scorer = fault.kind == "phantom" and baseline is not None
         scorer = LinkScorer(snapshot, parameters, model) if uses_scorer else None
         phantom_shares = PhantomShares.estimate(snapshot, sample, baseline, scorer)
