@@ -12,16 +12,10 @@ from tests.support.coordinator.restore.steps import (
 )
 from tests.support.polling import wait_until
 
-STAYS_OUT = pytest.mark.xfail(
-    reason="etcd's database does not name its history, so its versions count as later data",
-    raises=AssertionError,
-    strict=True,
-)
-
 
 @pytest.mark.parametrize(
     ("state_file", "is_restored"),
-    [("state", False), ("state-extension", True), pytest.param("state", True, marks=STAYS_OUT)],
+    [("state", False), ("state-extension", True), ("state", True)],
 )
 async def test_replica_with_a_damaged_checkpoint_and_member_state_rejoins(
     tmp_path, state_file, is_restored

@@ -178,6 +178,12 @@ async def ensure_history_id(gateway: EtcdGateway) -> str:
     return result.ranges[0][0].value.decode()
 
 
+async def read_history_id(gateway: EtcdGateway) -> str | None:
+    """Return the result of `ensure_history_id`, or None if no member has called it."""
+    items = (await gateway.read_range(_HISTORY_KEY)).items
+    return items[0].value.decode() if items else None
+
+
 async def commit_position(gateway: EtcdGateway) -> LogPosition:
     """Return a position that a quorum has reached. Any log that reaches it has today's members."""
     await gateway.write_barrier()

@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 from fedspectra.coordinator.config import ReplicaConfig
 from fedspectra.coordinator.etcd.gateway import EtcdError
+from fedspectra.coordinator.etcd.membership import read_history_id
 from fedspectra.coordinator.etcd.restore_rule import StoredContent
 from fedspectra.coordinator.etcd.standalone import serve_database_copy
 from fedspectra.coordinator.etcd.storage import DATABASE_PATH, MemberStorage
@@ -153,7 +154,8 @@ async def _read_database(
             config.configuration.adopt_record(signed)
         state, _ = await read_operator_state(gateway)
         points = tuple(map(create_restore_point, await read_past_heads(gateway)))
-    return Checkpoint(points=points, state=state) if points else None
+        history_id = await read_history_id(gateway)
+    return Checkpoint(points=points, state=state, history_id=history_id) if points else None
 
 
 def _adopt_configuration(config: ReplicaConfig, directory: Path) -> None:
