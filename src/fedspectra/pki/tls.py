@@ -1,8 +1,10 @@
 """Mutual TLS contexts that load a renewed certificate without a restart."""
 
+import contextlib
 import logging
 import ssl
-from collections.abc import Callable, Container
+import time
+from collections.abc import Callable, Container, Iterator
 from datetime import UTC, datetime
 from pathlib import Path
 from typing import Any
@@ -14,13 +16,18 @@ from fedspectra.pki.keys import CertificateError, read_private_key
 
 logger = logging.getLogger(__name__)
 
+_COST_DECAY = 0.9
+
 
 class _LoggedHandshake(ssl.SSLObject):
     """Logs a refused client certificate, which the event loop would drop silently."""
 
+    context: "_KitContext"
+
     def do_handshake(self) -> None:
         try:
-            super().do_handshake()
+            with self.context.measure_handshake_step():
+                super().do_handshake()
         except ssl.SSLCertVerificationError as error:
             logger.warning("refused a client's certificate: %s", error.verify_message)
             raise
@@ -58,6 +65,16 @@ class _KitContext(ssl.SSLContext):
     kit_directory: Path
     get_revoked_digests: Callable[[], Container[str]]
     loaded_certificate: bytes | None = None
+    handshake_cost = 0.0
+
+    @contextlib.contextmanager
+    def measure_handshake_step(self) -> Iterator[None]:
+        started_at = time.monotonic()
+        try:
+            yield
+        finally:
+            duration = time.monotonic() - started_at
+            self.handshake_cost = max(duration, _COST_DECAY * self.handshake_cost)
 
     def load_changed_certificate(self) -> None:
         certificate_path = self.kit_directory / layout.CERTIFICATE
@@ -75,7 +92,13 @@ class _KitContext(ssl.SSLContext):
             self.load_changed_certificate()
         except OSError as error:
             logger.warning("keeping the loaded certificate of %s: %s", self.kit_directory, error)
-        return super().wrap_bio(*arguments, **options)
+        with self.measure_handshake_step():
+            return super().wrap_bio(*arguments, **options)
+
+
+def get_handshake_cost(context: ssl.SSLContext) -> float:
+    """Return the seconds for which a recent handshake of `context` has blocked the event loop."""
+    return context.handshake_cost if isinstance(context, _KitContext) else 0.0
 
 
 def create_server_context(kit_directory: Path) -> ssl.SSLContext:

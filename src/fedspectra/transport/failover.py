@@ -32,6 +32,7 @@ from fedspectra.protocol.wire import (
     read_protocol_version,
 )
 from fedspectra.transport.configuration import ConfigurationStore
+from fedspectra.transport.connector import ResumingConnector
 from fedspectra.transport.pool import ConnectionPool, Response
 from fedspectra.transport.proxy import find_proxy
 
@@ -174,8 +175,9 @@ class Transport:
         pools, kept_count = [], 1 if self.kit.role == "bank" else MAX_CONCURRENT_REQUESTS
         for each in order_replicas(self.configuration.current.replicas, self.kit.name):
             if self._replica_url in (None, each.url):
+                proxy = find_proxy(each.host)
                 pool = ConnectionPool(
-                    each.host, each.port, self._context, find_proxy(each.host), kept_count
+                    each.host, each.port, self._context, proxy, kept_count, ResumingConnector
                 )
                 pools.append(self._pools_by_url.setdefault(each.url, pool))
         self._pools, self._pool_index = pools or self._pools, 0

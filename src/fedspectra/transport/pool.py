@@ -42,12 +42,14 @@ class ConnectionPool:
         context: ssl.SSLContext,
         proxy: URL | None = None,
         max_kept_count: int = 1,
+        connector_type: type[aiohttp.TCPConnector] = aiohttp.TCPConnector,
     ) -> None:
         self.host = host
         self.port = port
         self.url = format_url(host, port)
         self._context = context
         self._proxy = proxy
+        self._connector_type = connector_type
         self._session: aiohttp.ClientSession | None = None
         self._is_closed = False
         self._spare_kept_count = max_kept_count
@@ -115,7 +117,7 @@ class ConnectionPool:
         if self._is_closed:
             raise ConnectionError("the connection pool is closed")
         self._session = self._session or aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(
+            connector=self._connector_type(
                 ssl=self._context, limit=0, keepalive_timeout=_KEEPALIVE_TIMEOUT
             ),
             headers={"User-Agent": USER_AGENT, "Prefer": "processing"},

@@ -3,8 +3,6 @@
 import ssl
 import time
 
-import pytest
-
 from tests.support.coordinator.cluster import run_cluster
 from tests.support.coordinator.load.overload import run_first_round
 
@@ -12,10 +10,6 @@ HANDSHAKE_SECONDS = 0.15
 """With 30 banks, this gives the total of 1,000 handshakes of 4.5 ms."""
 
 
-@pytest.mark.xfail(
-    reason="K26: banks abandon connections that queue at a busy replica, and connect again",
-    strict=False,
-)
 async def test_burst_of_connections_is_not_repeated(tmp_path, monkeypatch):
     banks = {f"bank-{index}": 1 for index in range(30)}
     wrap_bio, handshake_count = ssl.SSLContext.wrap_bio, 0

@@ -9,10 +9,11 @@ import select
 import socket
 import time
 from collections import OrderedDict, deque
+from collections.abc import Callable
 
 MAX_HANDSHAKES_PER_ITERATION = 16
-_SECONDS_PER_HANDSHAKE = 0.012
-"""A batch has one handshake for so much time in the previous iteration. That is twice their cost,
+_MIN_SECONDS_PER_HANDSHAKE = 0.012
+"""A batch has one handshake for so much time in the previous iteration, or for twice their cost,
 so handshakes get half of a busy loop, and leave the iterations of an otherwise idle one short.
 A replica needs hundreds of iterations to catch up."""
 
@@ -21,9 +22,11 @@ class HandshakeQueue:
     """Admits connections round-robin by address, so that one address cannot delay the others.
 
     Admission does not wait for earlier handshakes to end, so a stalled one blocks no other.
+    `get_cost` returns the measured seconds of a handshake, which a starved CPU multiplies.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, get_cost: Callable[[], float]) -> None:
+        self._get_cost = get_cost
         self._waiters: OrderedDict[str, deque[tuple[socket.socket, asyncio.Future[bool]]]]
         self._waiters = OrderedDict()
 
@@ -37,7 +40,8 @@ class HandshakeQueue:
         return await future
 
     def _admit_batch(self, scheduled_at: float) -> None:
-        due_count = int((time.monotonic() - scheduled_at) / _SECONDS_PER_HANDSHAKE)
+        spacing = max(_MIN_SECONDS_PER_HANDSHAKE, 2 * self._get_cost())
+        due_count = int((time.monotonic() - scheduled_at) / spacing)
         batch_size = min(max(due_count, 1), MAX_HANDSHAKES_PER_ITERATION)
         admitted_count = 0
         while self._waiters and admitted_count < batch_size:

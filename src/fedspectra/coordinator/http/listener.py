@@ -22,6 +22,7 @@ from fedspectra.coordinator.http.connection_limits import (
 from fedspectra.coordinator.http.handshake_queue import HandshakeQueue
 from fedspectra.coordinator.http.worker_pool import WorkerPool
 from fedspectra.pki.identity import get_peer_identity
+from fedspectra.pki.tls import get_handshake_cost
 
 logger = logging.getLogger(__name__)
 
@@ -53,7 +54,7 @@ class TlsListener:
         self._handshakes: set[asyncio.Task[None]] = set()
         self._unauthenticated: OrderedDict[socket.socket, None] = OrderedDict()
         self._handshake_limiter = HandshakeLimiter()
-        self._handshake_queue = HandshakeQueue()
+        self._handshake_queue = HandshakeQueue(lambda: get_handshake_cost(context))
         self._connection_limiter = ConnectionLimiter()
 
     async def accept_connections(self, listener: socket.socket) -> NoReturn:
