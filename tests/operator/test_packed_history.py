@@ -2,6 +2,7 @@
 
 import shutil
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -96,12 +97,16 @@ async def test_worker_processes_report_the_first_wrong_weight(cluster, monkeypat
     monkeypatch.setattr(weight_verification, "_WORKER_COUNT", 1)
     assert (await verify_cluster(cluster)).weight_count == LAST_VERSION
 
-    def decode_altered(version, content):
+    verify_content = weight_verification.ChainVerifier.verify_content
+
+    def verify_altered(self, version, content, *arguments):
         manifest = weight_verification.decode_manifest(version, content)
         entries = tuple(replace(each, trust=0.5) for each in manifest.contributors)
-        return replace(manifest, contributors=entries) if version >= first_wrong else manifest
+        if version >= first_wrong:
+            content = msgspec.json.encode(replace(manifest, contributors=entries))
+        verify_content(self, version, content, *arguments)
 
-    monkeypatch.setattr(verification, "decode_manifest", decode_altered)
+    monkeypatch.setattr(weight_verification.ChainVerifier, "verify_content", verify_altered)
     for first_wrong in (2, LAST_VERSION):
         with pytest.raises(VerificationError, match=f"version {first_wrong}: a has trust 0.5"):
             await verify_cluster(cluster)

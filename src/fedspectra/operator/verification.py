@@ -10,7 +10,7 @@ from fedspectra.protocol.base import Digest, compute_digest
 from fedspectra.protocol.errors import InputError, UnavailableError, VerificationError
 from fedspectra.protocol.packs import PackDirectory
 from fedspectra.protocol.wire import RejectedError, VersionHeader, decode_message
-from fedspectra.weighting.verification import ChainVerifier, decode_manifest
+from fedspectra.weighting.verification import ChainVerifier
 
 _REQUEST_TIMEOUT = 15.0
 
@@ -27,8 +27,8 @@ async def verify_replica(url: str, kit_directory: Path, first_version: int = 0) 
             async for header, (content, model, state) in _iter_blobs(operator, headers, pack_names):
                 if header.parent_header_digest in bridges:
                     verifier.skip_lost_versions(header.version)
-                manifest = decode_manifest(header.version, content)
-                verifier.verify_version(manifest, header.manifest_digest, model, state)
+                digest = header.manifest_digest
+                verifier.verify_content(header.version, content, digest, model, state)
     return verifier
 
 

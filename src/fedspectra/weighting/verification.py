@@ -1,5 +1,6 @@
 """Checks that a sequence of versions is the one that the published scores imply."""
 
+import gc
 import math
 import multiprocessing
 import os
@@ -29,15 +30,33 @@ from fedspectra.weighting.weights import RoundWeights, weigh_round
 
 RELATIVE_TOLERANCE = 1e-9
 """Allowed difference of a recomputed number, since `exp` may round differently on another CPU."""
-_WORKER_COUNT = min(os.cpu_count() or 1, 16)
+_WORKER_COUNT = min(len(os.sched_getaffinity(0)), 24)
 _MIN_PARALLEL_WEIGHT_COUNT = 20_000
 """Fewer weights take less time than starting the processes."""
+_MAX_PENDING_WEIGHT_COUNT = 120_000
+"""Bounds the workers' memory in a large consortium."""
+_COLLECTION_THRESHOLD = 1_000_000
+"""Above the objects of a version of 400 banks, which reference counting frees."""
 
 
-def decode_manifest(version: int, content: bytes) -> Manifest:
-    """Return the manifest of `version`, or raise `VerificationError`."""
+class _EntryOutline(msgspec.Struct, gc=False):
+    client_id: ClientId
+    update_id: str
+    base_version: int
+    account_count: int
+    ready_proposal: int | None = None
+
+
+class _ManifestOutline(Manifest, frozen=True, kw_only=True):
+    """Suffices for every check but that of the weights, and decodes several times as fast."""
+
+    contributors: tuple[_EntryOutline, ...]  # type: ignore[assignment]
+
+
+def decode_manifest(version: int, content: bytes, result: type[Manifest] = Manifest) -> Manifest:
+    """Return the manifest of `version` as the type `result`, or raise `VerificationError`."""
     try:
-        manifest = decode_message(content, Manifest)
+        manifest = decode_message(content, result)
     except FedspectraError as error:
         raise VerificationError(f"version {version}: {error}") from error
     if manifest.version != version or not 1 <= manifest.format_version <= MANIFEST_FORMAT_VERSION:
@@ -52,8 +71,8 @@ class ChainVerifier:
     """Verifies versions in increasing order.
 
     If the first version is not version 0, its weights are taken on trust, and the rest are
-    recomputed from it. As a context manager, it recomputes a long chain's weights on all cores, and
-    may then raise a version's error as late as the end of the block.
+    recomputed from it. In a `with` block, `verify_content` recomputes a long chain's weights on all
+    cores, and may then raise a version's error as late as the end of the block.
     """
 
     def __init__(self) -> None:
@@ -77,7 +96,10 @@ class ChainVerifier:
         self._pending: deque[Future[None]] = deque()
 
     def __enter__(self) -> Self:
-        self._pool = ProcessPoolExecutor(_WORKER_COUNT, multiprocessing.get_context("spawn"))
+        context = multiprocessing.get_context("spawn")
+        self._pool = ProcessPoolExecutor(
+            _WORKER_COUNT, context, gc.set_threshold, (_COLLECTION_THRESHOLD,)
+        )
         return self
 
     def __exit__(self, error_type: type[BaseException] | None, *_: object) -> None:
@@ -94,12 +116,28 @@ class ChainVerifier:
         self.gap_ends.append(next_version)
         self._parent = None
 
+    def verify_content(
+        self, version: int, content: bytes, digest: Digest, model: bytes, state: bytes
+    ) -> None:
+        """Like `verify_version`, for the manifest of `version` that `content` encodes."""
+        parent, parent_state = self._parent, self._parent_state
+        if self._pool and parent and self.weight_count >= _MIN_PARALLEL_WEIGHT_COUNT:
+            outline = decode_manifest(version, content, _ManifestOutline)
+            if outline.origin == "training" and outline.weighting_rules == WEIGHTING_RULES:
+                self.verify_version(outline, digest, model, state)
+                arguments = version, content, state, parent.version, parent_state
+                self._pending.append(self._pool.submit(_verify_weights, *arguments))
+                return
+        self.verify_version(decode_manifest(version, content), digest, model, state)
+
     def verify_version(
         self, manifest: Manifest, digest: Digest, model: bytes, state: bytes
     ) -> None:
         """Raise `VerificationError` unless `manifest`, whose file has `digest`, is the next one."""
         _raise_problem(manifest.version, self._find_problems(manifest, model, state))
-        while len(self._pending) > 2 * _WORKER_COUNT:
+        count = len(manifest.contributors)
+        max_count = min(2 * _WORKER_COUNT, _MAX_PENDING_WEIGHT_COUNT // max(count, 1))
+        while len(self._pending) > max_count:
             self._pending[0].result()  # After an error, `__exit__` raises the same one first.
             self._pending.popleft()
         if self._parent is None and manifest.version > 0:
@@ -109,7 +147,7 @@ class ChainVerifier:
         self._parent, self._parent_state, self.head_digest = manifest, state, digest
         self._base_versions |= {each.client_id: each.base_version for each in manifest.contributors}
         self.version_count += 1
-        self.weight_count += len(manifest.contributors)
+        self.weight_count += count
 
     def _find_problems(self, manifest: Manifest, model: bytes, state: bytes) -> Iterator[str]:
         for name, content in (("model_digest", model), ("detector_state_digest", state)):
@@ -141,9 +179,8 @@ class ChainVerifier:
         if parent and manifest.origin == "training":
             yield from _check_quorum(manifest)
             yield from self._check_exactly_once(manifest, parent)
-            if is_current and self._pool and self.weight_count >= _MIN_PARALLEL_WEIGHT_COUNT:
-                arguments = msgspec.json.encode(manifest), state, parent.version, self._parent_state
-                self._pending.append(self._pool.submit(_verify_weights, *arguments))
+            if isinstance(manifest, _ManifestOutline):
+                pass  # A worker decodes all of it, and checks the weights.
             elif is_current:
                 yield from _check_weights(manifest, state, parent.version, self._parent_state)
             elif manifest.policy.weighting.aggregation != "fidelity":
@@ -204,8 +241,10 @@ def _raise_problem(version: int, problems: Iterator[str]) -> None:
         raise VerificationError(f"version {version}: {problem}")
 
 
-def _verify_weights(content: bytes, state: bytes, parent_version: int, parent_state: bytes) -> None:
-    manifest = decode_message(content, Manifest)
+def _verify_weights(
+    version: int, content: bytes, state: bytes, parent_version: int, parent_state: bytes
+) -> None:
+    manifest = decode_manifest(version, content)
     _raise_problem(manifest.version, _check_weights(manifest, state, parent_version, parent_state))
 
 
