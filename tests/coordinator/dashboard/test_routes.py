@@ -1,6 +1,9 @@
+import re
+
 import aiohttp
 import pytest
 
+from fedspectra.coordinator.dashboard import routes
 from fedspectra.operator.dashboard_proxy import serve_dashboard
 from fedspectra.protocol.wire import RejectedError
 from tests.support.coordinator.cluster import run_cluster
@@ -41,3 +44,18 @@ async def test_replica_without_a_majority_says_so(tmp_path):
         await wait_until(lambda: not cluster.replicas[0].is_ready)
         response = await cluster.request("operator", "GET", "/dashboard/")
         assert b"has no contact with a majority" in response.body
+
+
+async def test_large_consortium_lists_inactive_and_large_banks_and_samples_fewer_versions(
+    tmp_path, monkeypatch
+):
+    monkeypatch.setattr(routes, "_MAX_LISTED_BANK_COUNT", 2)
+    monkeypatch.setattr(routes, "_MAX_SAMPLED_ENTRY_COUNT", 8)
+    async with run_cluster(tmp_path, BANKS | {"absent": 1}, round_deadline=1) as cluster:
+        for version in range(3):
+            await cluster.run_round(version, *BANKS)
+        overview = (await cluster.request("operator", "GET", "/dashboard/")).body.decode()
+        page = (await cluster.request("operator", "GET", "/dashboard/bank?id=bank-2")).body.decode()
+    assert re.findall('id="row-(.*?)"', overview) == ["absent", "bank-10"]
+    assert "omit the smaller banks: 2 healthy." in overview
+    assert "2 evenly spaced samples" in page

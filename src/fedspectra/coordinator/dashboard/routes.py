@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import Any
 from urllib.parse import urlencode
 
@@ -11,6 +11,7 @@ import msgspec
 from fedspectra.coordinator.api.context import MONITORING_ROLES, ApiContext, RouteTable
 from fedspectra.coordinator.dashboard import views
 from fedspectra.coordinator.dashboard.summaries import (
+    LOW_TRUST,
     BankState,
     BankSummary,
     VersionSummary,
@@ -27,14 +28,18 @@ from fedspectra.protocol.base import ClientId, Digest, compute_digest
 from fedspectra.protocol.errors import StorageError, UnavailableError
 from fedspectra.protocol.manifest import Contributor
 from fedspectra.protocol.notification import IncidentReport
-from fedspectra.protocol.status import ClusterStatus
+from fedspectra.protocol.status import ClientStatus, ClusterStatus
 from fedspectra.protocol.wire import RejectedError, VersionHeader, decode_message
 
 ROUTES = RouteTable()
 
+_MAX_LISTED_BANK_COUNT = 1000
 _HEADER_SAMPLE_COUNT = 120
 _MANIFEST_SAMPLE_COUNT = 48
+_MAX_SAMPLED_ENTRY_COUNT = 80_000
+"""A bank's page reads whole manifests, so it samples fewer of a large consortium."""
 _OPENING_VERSION_COUNT = 16
+_CONCURRENT_READ_COUNT = 4
 _REPORT_TIMEOUT = 15.0
 _REFRESH_TIMEOUT = 2.0
 _READ_ERRORS = (StorageError, UnavailableError)
@@ -47,14 +52,19 @@ async def get_overview(context: ApiContext, request: Request) -> Response:
     async with context.dashboard_budget.spend_time():
         status, headers = replica.get_status(), await _read_headers(replica, version_range)
         history = _summarize_versions(headers)
-        banks = list((await _summarize_banks(replica, status)).values())
+        banks = _summarize_banks(replica, status)
         incidents = await _read_incidents(replica, banks)
         return _render_page(
             replica,
             status,
             "dashboard.html",
             content=await asyncio.to_thread(
-                views.render_overview, history, banks, incidents, _get_bank_url
+                views.render_overview,
+                history,
+                banks,
+                incidents,
+                _get_bank_url,
+                _MAX_LISTED_BANK_COUNT,
             ),
             version_range=version_range,
             unread_count=len(version_range.versions) - len(history),
@@ -70,17 +80,19 @@ async def get_bank(context: ApiContext, request: Request) -> Response:
     replica, client_id = context.replica, request.query.get("id", "")
     if client_id not in replica.state.enrollments:
         raise RejectedError("not_found", f"bank {client_id[:64]!r} is not enrolled")
-    version_range = select_versions(replica.chain.versions, request.query, _MANIFEST_SAMPLE_COUNT)
+    versions, bank_count = replica.chain.versions, len(replica.state.enrollments)
+    sample_count = min(_MANIFEST_SAMPLE_COUNT, _MAX_SAMPLED_ENTRY_COUNT // bank_count)
+    version_range = select_versions(versions, request.query, sample_count)
     async with context.dashboard_budget.spend_time():
         status = replica.get_status()
         history, entries = await _read_entries(replica, version_range, client_id)
-        bank = (await _summarize_banks(replica, status))[client_id]
+        [bank] = _summarize_banks(replica, status, lambda each: each.client_id == client_id)
         incidents = await _read_incidents(replica, [bank])
         opening = None
         if own := [each for each in incidents if each.bank_id == client_id]:
             last = own[-1].opened_version + _OPENING_VERSION_COUNT // 4
             query = {"last": str(last), "count": str(_OPENING_VERSION_COUNT)}
-            opening_range = select_versions(replica.chain.versions, query, _OPENING_VERSION_COUNT)
+            opening_range = select_versions(versions, query, sample_count)
             opening = await _read_entries(replica, opening_range, client_id)
         return _render_page(
             replica,
@@ -100,7 +112,7 @@ async def get_incidents(context: ApiContext, request: Request) -> Response:
     replica = context.replica
     async with context.dashboard_budget.spend_time():
         status = replica.get_status()
-        banks = list((await _summarize_banks(replica, status)).values())
+        banks = _summarize_banks(replica, status)
         incidents = await _read_incidents(replica, banks)
         return _render_page(
             replica, status, "incidents.html", incidents=incidents, get_bank_url=_get_bank_url
@@ -135,11 +147,17 @@ async def _read_entries(
 ) -> tuple[list[VersionSummary], dict[int, Contributor | None]]:
     """Return the versions of `version_range` with a readable manifest, and the bank's entries."""
     headers, entries = await _read_headers(replica, version_range), {}
-    for header in headers:
+    reads = asyncio.Semaphore(_CONCURRENT_READ_COUNT)
+
+    async def read_entry(header: VersionHeader) -> None:
         with contextlib.suppress(*_READ_ERRORS):
-            await _check_readable(replica, header.manifest_digest)
-            entry = await replica.chain.read_entry(header.version, client_id)
+            async with reads:
+                await _check_readable(replica, header.manifest_digest)
+                entry = await replica.chain.read_entry(header.version, client_id)
             entries[header.version] = _decode_entry(entry)
+
+    await asyncio.gather(*map(read_entry, headers))
+    entries = dict(sorted(entries.items()))
     return _summarize_versions([each for each in headers if each.version in entries]), entries
 
 
@@ -174,12 +192,18 @@ def _find_awaited_banks(replica: Replica, status: ClusterStatus) -> tuple[Client
     return status.round.missing_clients if is_stalled and status.has_majority else ()
 
 
-async def _summarize_banks(replica: Replica, status: ClusterStatus) -> dict[ClientId, BankSummary]:
+def _summarize_banks(
+    replica: Replica, status: ClusterStatus, select: Callable[[ClientStatus], bool] | None = None
+) -> list[BankSummary]:
     latest, awaited_banks = replica.chain.latest, set(_find_awaited_banks(replica, status))
     oldest_recent_version = replica.chain.versions[-latest.policy.rounds.staleness_limit - 1 :][0]
-    banks = {}
-    for bank in status.clients:
-        entry = _decode_entry(stored := replica.chain.entries.get(bank.client_id))
+    clients, banks = [*filter(select, status.clients)], []
+    largest = sorted(clients, key=lambda each: -each.account_count)[:_MAX_LISTED_BANK_COUNT]
+    largest_ids = {each.client_id for each in largest}
+    for bank in clients:
+        stored = replica.chain.entries.get(bank.client_id)
+        is_healthy = stored and not stored.flagged and stored.trust >= LOW_TRUST
+        entry = None if is_healthy and bank.client_id not in largest_ids else _decode_entry(stored)
         state: BankState = "inactive"
         if bank.revoked or bank.flagged:
             state = "revoked" if bank.revoked else "flagged"
@@ -187,14 +211,13 @@ async def _summarize_banks(replica: Replica, status: ClusterStatus) -> dict[Clie
             state = "suspended"
         elif bank.client_id in awaited_banks:
             state = "not reported"
-        elif stored and entry and stored.version >= oldest_recent_version:
-            state = classify_entry(entry)
+        elif stored and stored.version >= oldest_recent_version:
+            state = classify_entry(entry) if entry else "healthy"
         version = stored.version if stored else None
         weight = entry.weight if entry and version == latest.header.version else None
         is_awaited = bank.client_id in awaited_banks
-        banks[bank.client_id] = BankSummary(
-            bank.client_id, bank.account_count, version, entry, state, weight, is_awaited
-        )
+        summary = bank.client_id, bank.account_count, version, entry, state, weight, is_awaited
+        banks.append(BankSummary(*summary))
     return banks
 
 

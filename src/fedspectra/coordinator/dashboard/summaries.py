@@ -17,7 +17,7 @@ BankState = Literal[
     "low trust",
     "healthy",
 ]
-_LOW_TRUST = 0.75
+LOW_TRUST = 0.75
 
 
 class VersionSummary(NamedTuple):
@@ -39,6 +39,7 @@ class BankSummary:
     account_count: int
     version: int | None
     entry: Contributor | None
+    """May be omitted for a healthy bank that the overview does not list."""
     state: BankState
     weight: float | None = None
     """Its weight in the latest version, or None if that version did not count it."""
@@ -62,6 +63,6 @@ def classify_entry(entry: Contributor) -> BankState:
     """Return the state of a bank that takes part in the rounds."""
     if entry.flagged:
         return "flagged"
-    if entry.trust >= _LOW_TRUST:
+    if entry.trust >= LOW_TRUST:
         return "healthy"
     return "stale feed" if entry.feed and entry.feed.is_silent else "low trust"

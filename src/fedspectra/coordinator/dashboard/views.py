@@ -100,8 +100,15 @@ def render_overview(
     banks: Sequence[BankSummary],
     incidents: Sequence[IncidentReport],
     get_bank_url: Callable[[ClientId], str],
+    max_count: int | None = None,
 ) -> Markup:
-    """Return the history charts, the suspicion chart and the table of banks."""
+    """Return the history charts, and the suspicion chart and table of up to `max_count` banks.
+
+    Those that need attention are listed first, and then the largest.
+    """
+    ranked = sorted(banks, key=lambda bank: (_STYLE_ORDER.index(bank.style), -bank.account_count))
+    omitted = ranked[len(listed := ranked[:max_count]) :]
+    listed.sort(key=lambda bank: (_STYLE_ORDER.index(bank.style), bank.client_id))
     points = [
         BankPoint(
             bank.client_id,
@@ -110,7 +117,7 @@ def render_overview(
             bank.entry.suspicion,
             bank.entry.flagged,
         )
-        for bank in banks
+        for bank in listed
         if bank.entry and bank.state != "revoked"
     ]
 
@@ -125,7 +132,8 @@ def render_overview(
         timeline=_create_timeline(history),
         get_series=get_series,
         suspicion_chart=draw_suspicions(points, INCIDENT_SUSPICION),
-        banks=sorted(banks, key=lambda bank: (_STYLE_ORDER.index(bank.style), bank.client_id)),
+        banks=listed,
+        omitted_counts=Counter(each.state for each in omitted),
         total_account_count=sum(each.account_count for each in banks if each.state != "revoked"),
         past_counts=Counter(each.bank_id for each in incidents if each.ended_at is not None),
         get_bank_url=get_bank_url,

@@ -272,7 +272,11 @@ class VersionChain:
         return None
 
     async def read_entry(self, version: int, client_id: ClientId) -> Entry | None:
-        return (await self._read_outline(await self.read_header(version)))[1].get(client_id)
+        """Return the entry of `client_id` in `version`, without decoding the others."""
+        header = await self.read_header(version)
+        name, manifest = msgspec.json.encode(client_id), await self._read_manifest(header)
+        candidates = [each for each in manifest.contributors if name in bytes(each)]
+        return _decode_entries(header, candidates).get(client_id)
 
     async def find_counted_update(
         self, client_id: ClientId, base_version: int
@@ -352,7 +356,7 @@ class VersionChain:
         """Return the policy of `header`. If its manifest is lost, an ancestor's may have it."""
         while True:
             try:
-                return (await self._read_outline(header))[0]
+                return (await self._read_manifest(header)).policy
             except BlobNotFoundError:
                 if header.parent_header_digest is None:
                     raise
@@ -450,28 +454,33 @@ class VersionChain:
 
     async def _read_outline(self, header: VersionHeader) -> tuple[Policy, dict[ClientId, Entry]]:
         """Return a manifest's policy and entries, without decoding the scores."""
-        content = await self._store.read_blob(header.manifest_digest)
-        manifest = decode_message(content, _ManifestOutline)
-        entries = {}
-        for raw in manifest.contributors:
-            outline = _ENTRY_DECODER.decode(raw)
-            update = CountedUpdate(header.round, outline.base_version, outline.update_digest)
-            entries[outline.client_id] = Entry(
-                update,
-                header.version,
-                outline.flagged,
-                outline.trust,
-                bytes(raw),
-                outline.diagnosis,
-                outline.release,
-                find_monitoring_limit(
-                    outline.release, outline.evidence, outline.feed, outline.set_aside_tables
-                ),
-                round(math.expm1(min(size, 40))) if (size := outline.scores.accounts) else None,
-                outline.ready_proposal,
-                outline.holds_version,
-            )
-        return manifest.policy, entries
+        manifest = await self._read_manifest(header)
+        return manifest.policy, _decode_entries(header, manifest.contributors)
+
+    async def _read_manifest(self, header: VersionHeader) -> _ManifestOutline:
+        return decode_message(await self._store.read_blob(header.manifest_digest), _ManifestOutline)
+
+
+def _decode_entries(header: VersionHeader, contents: list[msgspec.Raw]) -> dict[ClientId, Entry]:
+    entries = {}
+    for raw in contents:
+        outline = _ENTRY_DECODER.decode(raw)
+        entries[outline.client_id] = Entry(
+            CountedUpdate(header.round, outline.base_version, outline.update_digest),
+            header.version,
+            outline.flagged,
+            outline.trust,
+            bytes(raw),
+            outline.diagnosis,
+            outline.release,
+            find_monitoring_limit(
+                outline.release, outline.evidence, outline.feed, outline.set_aside_tables
+            ),
+            round(math.expm1(min(size, 40))) if (size := outline.scores.accounts) else None,
+            outline.ready_proposal,
+            outline.holds_version,
+        )
+    return entries
 
 
 def _describe_lost_header(digest: Digest, child_version: int) -> str:
