@@ -2,6 +2,7 @@
 
 import asyncio
 from collections import deque
+from types import SimpleNamespace
 
 import pytest
 
@@ -94,3 +95,41 @@ async def test_cancelled_repeated_and_expired_transfers_leave_the_window_empty()
     await asyncio.gather(*tasks, *await start_transfers(window, 20, timeout=0.01))
     await asyncio.sleep(0.02)
     assert (window.active_bytes, len(window.waiters)) == (0, 0)
+
+
+@pytest.mark.parametrize(
+    ("state", "is_released"), [(LinkState.CLEAR, True), (LinkState.DELAYED, False)]
+)
+async def test_lost_banks_fill_the_window_only_briefly_unless_the_link_is_slow(
+    monkeypatch, state, is_released
+):
+    clock = SimpleNamespace(monotonic=lambda: 0.0)
+    monkeypatch.setattr("fedspectra.coordinator.load.window.time", clock)
+    window = TransferWindow(is_bank_traffic=True)
+    for name in "ab":
+        await window.start_transfer(name, 1 << 40, timeout=1000)
+    waiter = asyncio.create_task(window.start_transfer("c", 1))
+    for now, is_admitted in ((99.0, False), (101.0, is_released)):
+        await asyncio.sleep(0)
+        clock.monotonic = lambda now=now: now
+        window.observe_link(state, is_limited=False)
+        await asyncio.sleep(0)
+        assert waiter.done() == is_admitted
+    waiter.cancel()
+
+
+@pytest.mark.parametrize(
+    ("scale", "peak_bytes", "expected"),
+    [(1, 16 << 20, INITIAL_LIMIT), (5, 16 << 20, 8 << 20), (5, 1 << 19, INITIAL_LIMIT)],
+)
+async def test_only_a_large_consortium_on_a_fast_link_starts_with_a_larger_window(
+    scale, peak_bytes, expected
+):
+    window = TransferWindow()
+    window.scale = scale
+    await window.start_transfer("a", peak_bytes)
+    window.finish_transfer("a")
+    for limit in (expected, INITIAL_LIMIT):
+        window.start_round()
+        window.observe_link(LinkState.DELAYED, is_limited=False)
+        assert window.limit == limit

@@ -64,6 +64,8 @@ class LoadMonitor:
 
     def start_round(self) -> None:
         """Note that a version has committed."""
+        for window in (self.uploads, self.downloads, self.copies):
+            window.start_round()
         self.saturation.start_round()
         self.slowness.start_round(time.monotonic())
 
@@ -77,8 +79,11 @@ class LoadMonitor:
         margin = _TIMEOUT_SHARE * self.get_saturated_time()
         if self.saturation.duration:
             margin += _TIMEOUT_ROUND_TRIP_COUNT * self.estimate_round_trip()
-        scale = max(math.sqrt(self.bank_count / _BANKS_PER_TIMEOUT), 1.0)
-        return min(scale * INACTIVITY_TIMEOUT + margin, MAX_INACTIVITY_TIMEOUT)
+        return min(self.get_size_scale() * INACTIVITY_TIMEOUT + margin, MAX_INACTIVITY_TIMEOUT)
+
+    def get_size_scale(self) -> float:
+        """Return the factor by which the consortium's size extends timeouts and windows."""
+        return max(math.sqrt(self.bank_count / _BANKS_PER_TIMEOUT), 1.0)
 
     def estimate_round_trip(self) -> float:
         """Return the recent round trip to the nearest peer, or 0 if none answers."""
@@ -159,6 +164,7 @@ class LoadMonitor:
             "inbound": self.uploads,
             "outbound": self.downloads,
         }
+        self.uploads.scale = self.downloads.scale = self.copies.scale = self.get_size_scale()
         self.downloads.is_adaptive = self.needs_admission()
         is_congested, is_limited = False, self.get_saturated_time() > MIN_LIMITED_TIME
         for link in filter(None, map(self.links.get, copy_targets)):

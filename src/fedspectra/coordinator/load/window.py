@@ -23,6 +23,9 @@ link paces it, so most of its bytes are not in flight."""
 _MIN_LIMIT = 64 << 10
 _FIXED_LIMIT = 256 << 20
 _TRANSFER_TIMEOUT = 10.0
+_CLEAR_TIMEOUT_SHARE = 0.1
+"""On a clear link, a bank's transfer stops counting after this share of its timeout. That bank is
+slow or lost, and the banks of a lost site would otherwise fill the window."""
 _IDLE_PERIOD = 1.0
 _FAST_GAIN = 1.0
 _CAUTIOUS_GAIN = 0.2
@@ -49,11 +52,26 @@ class TransferWindow:
         self.limit = float(INITIAL_LIMIT)
         self.is_adaptive = True
         """If false, a large fixed limit only bounds the work in one iteration of the event loop."""
+        self.scale = 1.0
+        """Multiplies `MAX_LIMIT`, and its square the bound of `start_round`."""
+        self._initial_limit = float(INITIAL_LIMIT)
+        self._peak_bytes = 0
         self.active_bytes = 0
         self.waiters: deque[tuple[str, int, float, asyncio.Future[None]]] = deque()
-        self._active: dict[str, tuple[int, asyncio.Handle]] = {}
+        self._active: dict[str, tuple[int, asyncio.Handle, float]] = {}
+        """The size, the timer, and the time from which a clear link does not wait for it."""
         self._gain = _FAST_GAIN
         self._used_at = -math.inf
+
+    def start_round(self) -> None:
+        """Let a large consortium's next burst begin with half of the previous round's peak.
+
+        Each doubling takes up to half a second there, in which the link is mostly idle.
+        """
+        limit = min(self._peak_bytes / 2, self.scale**2 * INITIAL_LIMIT)
+        self._initial_limit, self._peak_bytes = max(limit, INITIAL_LIMIT), 0
+        if limit > max(self.limit, INITIAL_LIMIT):
+            self._set_limit(limit)
 
     def is_idle(self) -> bool:
         """Return whether no transfer waits, and none has started or ended recently."""
@@ -82,7 +100,11 @@ class TransferWindow:
         clear_gain = _CAUTIOUS_GAIN if is_limited else _FAST_GAIN
         self._gain = (clear_gain, 0.0, -_BACKOFF_GAIN)[state]
         if not self.waiters:  # The link may slow down before the next burst.
-            self.limit = min(self.limit, max(INITIAL_LIMIT, 2 * self.active_bytes))
+            self.limit = min(self.limit, max(self._initial_limit, 2 * self.active_bytes))
+        if state is LinkState.CLEAR and self.waiters and self._is_bank_traffic:
+            now = time.monotonic()
+            for name in [name for name, each in self._active.items() if each[2] < now]:
+                self._remove_transfer(name)
         if state is LinkState.CLEAR and (self.waiters or not is_limited):
             self._set_limit(_SAMPLE_GROWTH * self.limit)
 
@@ -90,7 +112,7 @@ class TransferWindow:
         transfer_bytes = self.waiters[0][1] if self.waiters else 0
         scale = max(transfer_bytes / _MAX_IN_FLIGHT_BYTES, 1) if self._is_bank_traffic else 1
         minimum = max(MIN_TRANSFER_COUNT * transfer_bytes, _MIN_LIMIT)
-        self.limit = min(max(limit, minimum), scale * MAX_LIMIT)
+        self.limit = min(max(limit, minimum), max(scale, self.scale) * MAX_LIMIT)
         self._admit_waiters()
 
     def _admit_waiters(self) -> None:
@@ -103,8 +125,10 @@ class TransferWindow:
                     return
                 self._remove_transfer(name)
                 timer = admitted.get_loop().call_later(timeout, self.finish_transfer, name)
-                self._active[name] = byte_count, timer
+                due = time.monotonic() + _CLEAR_TIMEOUT_SHARE * timeout
+                self._active[name] = byte_count, timer, due
                 self.active_bytes += byte_count
+                self._peak_bytes = max(self._peak_bytes, self.active_bytes * self.is_adaptive)
                 admitted.set_result(None)
             self.waiters.popleft()
 
@@ -113,7 +137,7 @@ class TransferWindow:
         self._used_at = time.monotonic()
         if name not in self._active:
             return 0
-        byte_count, timer = self._active.pop(name)
+        byte_count, timer, _ = self._active.pop(name)
         timer.cancel()
         self.active_bytes -= byte_count
         return byte_count
