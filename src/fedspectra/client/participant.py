@@ -17,6 +17,7 @@ from fedspectra.client.downloads import Download, KnownVersion, VersionClient
 from fedspectra.client.outbox import Outbox, OutboxRecord
 from fedspectra.protocol.base import ClientId, compute_digest
 from fedspectra.protocol.errors import ProtocolError, StorageError, unwrap_exception_group
+from fedspectra.protocol.limits import INACTIVITY_TIMEOUT
 from fedspectra.protocol.mailbox import MAILBOX_PATH, MailboxReply, MailboxRequest
 from fedspectra.protocol.tensors import NETWORK_PREFIX, Tensors, decode_tensors, get_encoded_length
 from fedspectra.protocol.update import ModelVersion, Update
@@ -185,6 +186,10 @@ class Participant:
             # The polls end at different times, and before the replicas are busy with the round.
             deadline = download.round_starts_at - random.uniform(0.25, 1.0)
             version = download.model_version.version
+            # In a large consortium, the replicas are still sending the version to other banks.
+            extra_timeout = self._transport.advised_timeout - INACTIVITY_TIMEOUT
+            await asyncio.sleep(random.uniform(0.25, 0.75) * min(extra_timeout, start_delay / 2))
+            start_delay = download.round_starts_at - time.monotonic()
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(start_delay + _POLL_GRACE_PERIOD):
                     if later := await self._versions.download_before_deadline(version, deadline):

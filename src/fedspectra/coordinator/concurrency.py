@@ -27,6 +27,31 @@ class Signal:
             await self._event.wait()
 
 
+class GradualSignal:
+    """Like `Signal`, for so many waiters that one iteration of the event loop would stall it."""
+
+    _BATCH_LENGTH = 128
+
+    def __init__(self) -> None:
+        self._waiters: dict[asyncio.Future[None], None] = {}
+
+    async def notify(self) -> None:
+        """Wake the current waiters in arrival order, one batch per iteration."""
+        for number, waiter in enumerate([*self._waiters], 1):
+            if not waiter.done():
+                waiter.set_result(None)
+            if not number % self._BATCH_LENGTH:
+                await asyncio.sleep(0)
+
+    async def wait_until(self, predicate: Callable[[], object]) -> None:
+        while not predicate():
+            self._waiters[waiter := asyncio.get_running_loop().create_future()] = None
+            try:
+                await waiter
+            finally:
+                del self._waiters[waiter]
+
+
 class CoalescedCall:
     """Serves all concurrent callers with one call that starts after each of them arrived."""
 

@@ -3,10 +3,11 @@
 Nothing is replicated or stored: banks send again what is lost.
 """
 
+import bisect
+import math
 import secrets
-from collections import Counter, OrderedDict, defaultdict, deque
+from collections import deque
 from collections.abc import Mapping
-from typing import NamedTuple
 
 import msgspec
 import zstandard
@@ -14,6 +15,7 @@ import zstandard
 from fedspectra.protocol.base import ClientId
 from fedspectra.protocol.kit import Enrollment
 from fedspectra.protocol.mailbox import (
+    ITEM_OVERHEAD_BYTES,
     MAX_BATCH_BYTES,
     Item,
     MailboxCursor,
@@ -22,17 +24,26 @@ from fedspectra.protocol.mailbox import (
 )
 
 EXPIRY_SECONDS = 3600.0
+_EXPIRY_STEP = 10.0
+"""An item can last this much longer, because each expiry takes a pass over the members."""
 SENDER_QUOTA_BYTES = 128 << 20
 CAPACITY_BYTES = 1 << 30
 MEMBER_CHUNK_LENGTH = 256
 """Every bank reads all members at its start, so each so many of them are encoded once."""
 
 
-class _StoredItem(NamedTuple):
-    recipient: ClientId
-    expires_at: float
-    item: Item
-    """Its `bank` is the sender."""
+class _Member:
+    """A bank that has sent a request."""
+
+    __slots__ = ("codes", "enrollment", "items", "sent_bytes", "serials")
+
+    def __init__(self) -> None:
+        self.enrollment: Enrollment | None = None
+        self.codes: tuple[str, ...] = ()
+        self.items: list[Item] = []
+        """Those that wait for this bank, oldest first. The `bank` of each is its sender."""
+        self.serials: list[int] = []
+        self.sent_bytes = 0
 
 
 class Mailbox:
@@ -41,12 +52,10 @@ class Mailbox:
     def __init__(self) -> None:
         self._id = secrets.token_hex(8)
         self._serial = 0
-        self._items: OrderedDict[int, _StoredItem] = OrderedDict()
-        self._queues: defaultdict[ClientId, deque[int]] = defaultdict(deque)
-        self._sender_bytes: Counter[ClientId] = Counter()
+        self._members: dict[ClientId, _Member] = {}
+        self._expiries: deque[tuple[float, int]] = deque()
+        """For periods of `_EXPIRY_STEP`: when their items expire, and the last one's serial."""
         self.byte_count = 0
-        self._codes: dict[ClientId, tuple[str, ...]] = {}
-        """The codes of the members: the banks that have sent a request."""
         self._member_log: list[ClientId] = []
         self._member_chunks: list[bytes] = []
         self._notes: dict[ClientId, bytes] = {}
@@ -63,63 +72,86 @@ class Mailbox:
         An item is dropped if its recipient is no member, if either bank is revoked, or if it
         exceeds the sender's quota or the capacity. Repeating a request only repeats its items.
         """
-
-        def is_enrolled(name: ClientId) -> bool:
-            return name in enrollments and not enrollments[name].revoked
-
-        if not is_enrolled(bank):
+        if (enrollment := enrollments.get(bank)) is None or enrollment.revoked:
             return MailboxReply(cursor=request.cursor)
         if request.reads_note:
             return MailboxReply(cursor=request.cursor, note=self._notes.get(bank))
         if request.note is not None:
             self._notes[bank] = request.note
-        codes = tuple(sorted(enrollments[bank].list_codes(bank)))
-        if self._codes.get(bank) != codes:
-            self._codes[bank] = codes
-            self._member_log.append(bank)
-            if not len(self._member_log) % MEMBER_CHUNK_LENGTH:
-                content = msgspec.msgpack.encode(self._list_members(-MEMBER_CHUNK_LENGTH))
-                self._member_chunks.append(zstandard.compress(content))
+        member = self._members.get(bank)
+        if member is None or member.enrollment is not enrollment:
+            member = self._register_member(bank, enrollment)
         cursor = request.cursor if request.cursor.mailbox_id == self._id else MailboxCursor()
-        while self._items and (oldest := next(iter(self._items.values()))).expires_at <= now:
-            self._remove_first_item(oldest.recipient)
-        queue = self._queues[bank]
-        while queue and queue[0] <= cursor.item_serial:
-            self._remove_first_item(bank)
-        for item in request.items:
-            if item.bank in self._codes and is_enrolled(item.bank):
-                self._add_item(item.bank, Item(bank, item.content), now)
+        while self._expiries and self._expiries[0][0] <= now:
+            last_serial = self._expiries.popleft()[1]
+            for each in self._members.values():
+                self._remove_items(each, last_serial)
+        self._remove_items(member, cursor.item_serial)
+        if request.items:
+            self._add_items(bank, request.items, enrollments, now)
 
-        items, byte_count, last_serial = [], 0, cursor.item_serial
-        for serial in queue:
+        items, byte_count, visited_count = [], 0, 0
+        for item in member.items:
             if byte_count >= MAX_BATCH_BYTES:
                 break
-            item, last_serial = self._items[serial].item, serial
-            if is_enrolled(item.bank):
+            visited_count += 1
+            if (sender := enrollments.get(item.bank)) and not sender.revoked:
                 items.append(item)
-                byte_count += item.byte_count
+                byte_count += len(item.content) + ITEM_OVERHEAD_BYTES
+        last_serial = member.serials[visited_count - 1] if visited_count else cursor.item_serial
         chunked_count = MEMBER_CHUNK_LENGTH * len(self._member_chunks)
         return MailboxReply(
             cursor=MailboxCursor(self._id, last_serial, len(self._member_log)),
             items=items,
             members=self._list_members(max(cursor.member_count, chunked_count)),
             member_chunks=self._member_chunks[cursor.member_count // MEMBER_CHUNK_LENGTH :],
-            has_more=bool(queue) and queue[-1] > last_serial,
+            has_more=visited_count < len(member.items),
         )
 
+    def _register_member(self, bank: ClientId, enrollment: Enrollment) -> _Member:
+        member = self._members.setdefault(bank, _Member())
+        member.enrollment, codes = enrollment, tuple(sorted(enrollment.list_codes(bank)))
+        if member.codes != codes:
+            member.codes = codes
+            self._member_log.append(bank)
+            if not len(self._member_log) % MEMBER_CHUNK_LENGTH:
+                content = msgspec.msgpack.encode(self._list_members(-MEMBER_CHUNK_LENGTH))
+                self._member_chunks.append(zstandard.compress(content))
+        return member
+
     def _list_members(self, start: int) -> dict[ClientId, tuple[str, ...]]:
-        return {name: self._codes[name] for name in self._member_log[start:]}
+        return {name: self._members[name].codes for name in self._member_log[start:]}
 
-    def _add_item(self, recipient: ClientId, item: Item, now: float) -> None:
-        spare_bytes = SENDER_QUOTA_BYTES - self._sender_bytes[item.bank]
-        if (byte_count := item.byte_count) <= min(spare_bytes, CAPACITY_BYTES - self.byte_count):
-            self._serial += 1
-            self._items[self._serial] = _StoredItem(recipient, now + EXPIRY_SECONDS, item)
-            self._queues[recipient].append(self._serial)
-            self._sender_bytes[item.bank] += byte_count
-            self.byte_count += byte_count
+    def _add_items(
+        self,
+        bank: ClientId,
+        items: list[Item],
+        enrollments: Mapping[ClientId, Enrollment],
+        now: float,
+    ) -> None:
+        members, serial, added_bytes = self._members, self._serial, 0
+        spare_bytes = min(
+            SENDER_QUOTA_BYTES - members[bank].sent_bytes, CAPACITY_BYTES - self.byte_count
+        )
+        for item in items:
+            byte_count = added_bytes + len(item.content) + ITEM_OVERHEAD_BYTES
+            recipient, enrollment = members.get(item.bank), enrollments.get(item.bank)
+            if recipient and enrollment and not enrollment.revoked and byte_count <= spare_bytes:
+                serial, added_bytes = serial + 1, byte_count
+                recipient.items.append(Item(bank, item.content))
+                recipient.serials.append(serial)
+        self._serial = serial
+        members[bank].sent_bytes += added_bytes
+        self.byte_count += added_bytes
+        expires_at = math.ceil(now / _EXPIRY_STEP) * _EXPIRY_STEP + EXPIRY_SECONDS
+        if self._expiries and self._expiries[-1][0] == expires_at:
+            self._expiries.pop()
+        self._expiries.append((expires_at, serial))
 
-    def _remove_first_item(self, recipient: ClientId) -> None:
-        item = self._items.pop(self._queues[recipient].popleft()).item
-        self._sender_bytes[item.bank] -= item.byte_count
-        self.byte_count -= item.byte_count
+    def _remove_items(self, recipient: _Member, last_serial: int) -> None:
+        if count := bisect.bisect_right(recipient.serials, last_serial):
+            for item in recipient.items[:count]:
+                byte_count = len(item.content) + ITEM_OVERHEAD_BYTES
+                self._members[item.bank].sent_bytes -= byte_count
+                self.byte_count -= byte_count
+            del recipient.items[:count], recipient.serials[:count]

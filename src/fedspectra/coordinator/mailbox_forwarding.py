@@ -16,7 +16,8 @@ PEER_MAILBOX_PATH = "/peer/mailbox"
 """Takes a list of `ForwardedRequest`, and returns the encoded replies to the first few or all."""
 ForwardedRequest = tuple[ClientId, bytes]
 
-_MAX_BATCH_LENGTH = 256
+_MAX_BATCH_LENGTH = 2048
+"""A batch takes several iterations of two busy event loops, whatever its length."""
 _Queue = deque[tuple[ForwardedRequest, asyncio.Future[bytes | None]]]
 
 

@@ -11,6 +11,7 @@ from fedspectra.coordinator import audit, genesis
 from fedspectra.coordinator.certificates import CertificateRegistry
 from fedspectra.coordinator.change_follower import ChangeFollower
 from fedspectra.coordinator.checkpoints import CheckpointKeeper
+from fedspectra.coordinator.concurrency import GradualSignal
 from fedspectra.coordinator.config import ReplicaConfig
 from fedspectra.coordinator.configuration import follow_configuration
 from fedspectra.coordinator.duplicates import DuplicateDetector
@@ -57,6 +58,9 @@ _ENTRY_LOAD_TIMEOUT = 5.0
 _ENTRY_CHECK_INTERVAL = 0.5
 _VERSION_FETCH_TIMEOUT = 1.5
 """A replica is unready once its fetch of the latest version has failed after this many seconds."""
+_ANNOUNCEMENT_TIMEOUT = 0.5
+_CHECK_LEAD_TIME = 5.0
+"""The checks of three replicas with 10,000 banks end within this many seconds."""
 _DISK_FAILURE_PERIOD = 5.0
 """A replica leaves the aggregation to others for this long after a failed write."""
 
@@ -67,6 +71,8 @@ class Replica:
     def __init__(self, config: ReplicaConfig) -> None:
         self.config = config
         self.is_caught_up = False
+        self.version_announced = GradualSignal()
+        """Follows `chain.advanced`, for the long polls."""
         self.member = EtcdMember(
             config, partial(read_stored_content, config), self._allows_demotion
         )
@@ -166,6 +172,7 @@ class Replica:
                 await _retry_until_done("checking revocations", self._complete_restore)
                 tasks.create_task(self.checkpoints.run())
                 tasks.create_task(self._follow_head())
+                tasks.create_task(self._announce_versions())
                 await _retry_until_done("catching up", self._recovery.catch_up)
                 self.member.record_root(self.chain.find_header_digest(0))
                 await self.checkpoints.refresh()
@@ -183,6 +190,7 @@ class Replica:
                 logger.info("%s is ready at version %d", self.config.name, self.state.version)
                 tasks.create_task(self.acceptor.run())
                 tasks.create_task(self._drive_rounds())
+                tasks.create_task(self._check_before_rounds())
                 tasks.create_task(self._changes.run())
                 tasks.create_task(Packer(self.store, self.chain).run())
                 tasks.create_task(self.certificates.run())
@@ -350,6 +358,25 @@ class Replica:
     async def _drive_rounds(self) -> None:
         await complete_upgrade(self.metadata, self.config.configuration)
         await self.driver.run()
+
+    async def _announce_versions(self) -> None:
+        """End the long polls after the checkpoints, which their replies would otherwise delay."""
+        version = -1
+        while True:
+            await self.chain.wait_for_version(version + 1)
+            version = self.chain.versions[-1]
+            with contextlib.suppress(TimeoutError, UnavailableError):
+                async with asyncio.timeout(_ANNOUNCEMENT_TIMEOUT):
+                    await self.checkpoints.wait_for_majority(version)
+            await self.version_announced.notify()
+
+    async def _check_before_rounds(self) -> None:
+        """Keep the periodic check of etcd, which reads all keys, out of a paced round's peak."""
+        while True:
+            await self.chain.advanced.wait()
+            if (delay := -self.driver.clock.get_elapsed() - _CHECK_LEAD_TIME) > _CHECK_LEAD_TIME:
+                await asyncio.sleep(delay)
+                self.member.request_check()
 
     def _has_all_entries(self) -> bool:
         """Return whether the chain has the latest entry of each bank that has contributed."""

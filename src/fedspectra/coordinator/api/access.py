@@ -73,15 +73,14 @@ class AccessControl:
         if request.path not in _PUBLIC_PATHS:
             if identity.role == "observer":
                 await self._refresh_audit_log()
-            elif (
-                identity.role == "bank"
-                and replica.is_caught_up
-                and check_enrollment(replica.state, identity.name, identity.key_digest)
-                and replica.is_ready
-            ):
-                await replica.metadata.write_barrier()  # Another replica may just have enrolled it.
-                if self.is_unknown_bank(request):
-                    await check_known_version(replica, request)
+            elif identity.role == "bank" and replica.is_caught_up:
+                if not check_enrollment(replica.state, identity.name, identity.key_digest):
+                    self.check_key(request)
+                    return
+                if replica.is_ready:
+                    await replica.metadata.write_barrier()  # A peer may just have enrolled it.
+                    if self.is_unknown_bank(request):
+                        await check_known_version(replica, request)
         self.check_party(request)
 
     async def _refresh_audit_log(self) -> None:

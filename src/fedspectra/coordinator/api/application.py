@@ -78,7 +78,7 @@ class Application:
     """Authorizes, limits and routes each request, and turns errors into replies."""
 
     def __init__(self, replica: Replica) -> None:
-        self.progress = ProgressReporter()
+        self.progress = ProgressReporter(self._check_availability)
         self._steering = BankSteering(replica.config.name, replica.load.slowness)
         self._replica = replica
         self._access = AccessControl(replica)
@@ -128,30 +128,33 @@ class Application:
     async def _call_handler(self, request: Request) -> Response:
         check_sender_release(request)
         replica, handler = self._replica, _find_handler(request)
-        needs_state = not request.path.startswith(_PATHS_BEFORE_CATCH_UP)
-        needs_majority = not request.path.startswith(_PATHS_WITHOUT_MAJORITY)
-        is_bank = request.identity.role == "bank"
-
-        def check_availability() -> None:
-            if needs_majority:
-                is_available = replica.is_ready
-            else:
-                is_available = replica.is_caught_up and not replica.config.describe_exclusion()
-            if needs_state and not is_available:
-                raise UnavailableError(replica.describe_unreadiness())
-            if needs_majority and is_bank:
-                self._steering.check_bank(request.identity.name)
-
-        check_availability()
-        known_sequence = decode_message(request.headers.get(CONFIGURATION_HEADER, "0"), int)
-        if known_sequence > replica.config.configuration.current.sequence:
-            raise UnavailableError(f"{replica.config.name} lacks configuration {known_sequence}")
-        if is_bank and (instance_id := request.headers.get(INSTANCE_HEADER)):
+        self._check_availability(request)
+        if sequence := request.headers.get(CONFIGURATION_HEADER):
+            known_sequence = decode_message(sequence, int)
+            if known_sequence > replica.config.configuration.current.sequence:
+                name = replica.config.name
+                raise UnavailableError(f"{name} lacks configuration {known_sequence}")
+        if request.identity.role == "bank" and (
+            instance_id := request.headers.get(INSTANCE_HEADER)
+        ):
             replica.duplicates.observe_request(request.identity.name, instance_id)
-        if needs_state and request.method not in ("GET", "HEAD"):
+        is_write = request.method not in ("GET", "HEAD")
+        if is_write and not request.path.startswith(_PATHS_BEFORE_CATCH_UP):
             check_upgraded(replica.state)
         response = self._handle_authorized(request, handler)
-        return await self.progress.await_response(request, response, check_availability)
+        return await self.progress.await_response(request, response)
+
+    def _check_availability(self, request: Request) -> None:
+        replica = self._replica
+        if not request.path.startswith(_PATHS_WITHOUT_MAJORITY):
+            if not replica.is_ready:
+                raise UnavailableError(replica.describe_unreadiness())
+            if request.identity.role == "bank":
+                self._steering.check_bank(request.identity.name)
+        elif not request.path.startswith(_PATHS_BEFORE_CATCH_UP) and (
+            not replica.is_caught_up or replica.config.describe_exclusion()
+        ):
+            raise UnavailableError(replica.describe_unreadiness())
 
     async def _handle_authorized(self, request: Request, handler: Handler) -> Response:
         await self._access.authorize_party(request)

@@ -18,6 +18,8 @@ from fedspectra.protocol.mailbox import (
 
 ROUTES = RouteTable()
 
+_REQUEST_DECODER = msgspec.msgpack.Decoder(MailboxRequest)
+
 
 @ROUTES.add_route("POST", MAILBOX_PATH, "bank")
 async def post_items(context: ApiContext, request: Request) -> Response:
@@ -47,7 +49,7 @@ async def post_forwarded_items(context: ApiContext, request: Request) -> Respons
 
 def _decode_request(body: bytes) -> MailboxRequest:
     try:
-        return msgspec.msgpack.decode(body, type=MailboxRequest)
+        return _REQUEST_DECODER.decode(body)
     except ValueError as error:
         raise ProtocolError(f"the mailbox request is malformed: {error}") from None
 

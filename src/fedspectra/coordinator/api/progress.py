@@ -2,8 +2,8 @@
 
 import asyncio
 import time
+from collections import defaultdict
 from collections.abc import Awaitable, Callable
-from dataclasses import dataclass
 from http import HTTPStatus
 
 from fedspectra.coordinator.http.messages import Request, Response
@@ -15,60 +15,73 @@ _TICK_INTERVAL = 0.05
 """Short, because one burst of interim replies to all banks would overflow a slow link's queue."""
 
 
-@dataclass(slots=True)
 class _Progress:
-    deadline: asyncio.Timeout
-    check_availability: Callable[[], None]
-    interval: float
-    """Between two checks, each with an interim reply. It is a share of the client's timeout."""
-    check_at: float
-    failure: str | None = None
+    """A request in progress, which `task` handles."""
+
+    __slots__ = ("failure", "interval", "request", "task", "tick")
+
+    def __init__(self, request: Request, task: asyncio.Task[object]) -> None:
+        self.request, self.task = request, task
+        timeout = read_inactivity_timeout(request.headers)
+        self.interval = PROGRESS_INTERVAL * timeout / INACTIVITY_TIMEOUT
+        """Between two checks, each with an interim reply. It is a share of the client's timeout."""
+        self.tick = 0
+        self.failure: UnavailableError | None = None
 
 
 class ProgressReporter:
-    """One timer for all requests in progress."""
+    """One timer for all requests in progress, which visits only those whose check is due.
 
-    def __init__(self) -> None:
-        self._pending: dict[Request, _Progress] = {}
+    `check_availability` raises `UnavailableError` if a request must move to another replica.
+    """
 
-    async def await_response(
-        self,
-        request: Request,
-        response: Awaitable[Response],
-        check_availability: Callable[[], None],
-    ) -> Response:
+    def __init__(self, check_availability: Callable[[Request], None]) -> None:
+        self._check_availability = check_availability
+        self._schedule: defaultdict[int, set[_Progress]] = defaultdict(set)
+        """By the time of the next check, in multiples of `_TICK_INTERVAL`."""
+
+    async def await_response(self, request: Request, response: Awaitable[Response]) -> Response:
         """Report progress to the sender of `request` until `response` is complete.
 
-        If `check_availability` raises `UnavailableError` meanwhile, so does this call.
+        If `check_availability` raises meanwhile, so does this call.
         """
-        interval = PROGRESS_INTERVAL * read_inactivity_timeout(request.headers) / INACTIVITY_TIMEOUT
-        progress = self._pending[request] = _Progress(
-            asyncio.timeout(None), check_availability, interval, time.monotonic() + interval
-        )
+        task = asyncio.current_task()
+        assert task is not None
+        self._schedule_check(progress := _Progress(request, task), time.monotonic())
         try:
-            async with progress.deadline:
-                return await response
+            return await response
+        except asyncio.CancelledError:
+            if progress.failure and task.cancelling() == 1:
+                raise progress.failure from None
+            raise
         except TimeoutError:
-            raise UnavailableError(progress.failure or "the request timed out") from None
+            raise UnavailableError("the request timed out") from None
         finally:
-            del self._pending[request]
+            if progress.failure:
+                task.uncancel()
+            else:
+                self._schedule[progress.tick].remove(progress)
 
     async def run(self) -> None:
         """Send interim replies, and end the requests that must move, until cancelled."""
         while True:
             await asyncio.sleep(_TICK_INTERVAL)
             now = time.monotonic()
-            for request, progress in self._pending.items():
-                if progress.check_at < now + _TICK_INTERVAL and progress.failure is None:
-                    _report_progress(request, progress, now)
+            for tick in [each for each in self._schedule if each * _TICK_INTERVAL <= now]:
+                for progress in self._schedule.pop(tick):
+                    self._report_progress(progress, now)
 
+    def _schedule_check(self, progress: _Progress, now: float) -> None:
+        progress.tick = int((now + progress.interval) / _TICK_INTERVAL)
+        self._schedule[progress.tick].add(progress)
 
-def _report_progress(request: Request, progress: _Progress, now: float) -> None:
-    progress.check_at = now + progress.interval
-    try:
-        progress.check_availability()
-    except UnavailableError as error:
-        progress.failure = str(error)
-        progress.deadline.reschedule(0)
-    if request.headers.get("Prefer") == "processing":
-        request.send_interim_reply(HTTPStatus.PROCESSING)
+    def _report_progress(self, progress: _Progress, now: float) -> None:
+        try:
+            self._check_availability(request := progress.request)
+        except UnavailableError as error:
+            progress.failure = error
+            progress.task.cancel()
+        else:
+            self._schedule_check(progress, now)
+        if request.headers.get("Prefer") == "processing":
+            request.send_interim_reply(HTTPStatus.PROCESSING)

@@ -20,8 +20,10 @@ class BankSteering:
 
     def check_bank(self, client_id: ClientId) -> None:
         """Raise `UnavailableError` if the bank should use another replica."""
-        now, slowness = time.monotonic(), self._slowness
+        if not (slowness := self._slowness).cause:
+            return
+        now = time.monotonic()
         refused_at = self._refused_at.get(client_id, -math.inf)
-        if slowness.cause and refused_at < max(now - _RETURN_PERIOD, slowness.slow_since):
+        if refused_at < max(now - _RETURN_PERIOD, slowness.slow_since):
             self._refused_at[client_id] = now
             raise UnavailableError(f"{self._replica_name} is slow ({self._slowness.cause})")

@@ -205,7 +205,7 @@ async def _resolve_version(replica: Replica, request: Request) -> int | None:
             async with asyncio.timeout(
                 timeout if 0 <= timeout < LONG_POLL_TIMEOUT else LONG_POLL_TIMEOUT
             ):
-                await chain.advanced.wait_until(
+                await replica.version_announced.wait_until(
                     lambda: chain.versions[-1] > after and chain.latest.header.round >= round_number
                 )
                 return chain.versions[-1]

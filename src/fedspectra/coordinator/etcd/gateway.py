@@ -1,7 +1,7 @@
 """A client of the local etcd member's JSON gateway. It never retries: the caller decides."""
 
 import asyncio
-from base64 import b64decode
+from binascii import a2b_base64
 from collections.abc import AsyncGenerator, Sequence
 from contextlib import AbstractAsyncContextManager
 from typing import Any
@@ -186,7 +186,7 @@ def _decode_range(reply: dict[str, Any]) -> list[KeyValue]:
 
 
 def _decode_item(item: dict[str, str], is_deleted: bool = False) -> KeyValue:
-    key, stored = b64decode(item.get("key", "")), b64decode(item.get("value", ""))
+    key, stored = a2b_base64(item.get("key", "")), a2b_base64(item.get("value", ""))
     value = stored[:-CHECKSUM_BYTES]
     if not is_deleted and stored != append_checksum(key, value):
         raise EtcdChecksumError(f"etcd key {key[:100]!r} does not match its checksum")

@@ -106,6 +106,11 @@ class EtcdMember:
         """Return the replica that has no vote according to this member's record."""
         return self._demoter.demoted_name if self._storage_opened.is_set() else None
 
+    def request_check(self) -> None:
+        """Start the ready member's next periodic check now, unless one is in progress."""
+        if self.is_ready:
+            self._verifier.is_check_requested = True
+
     def record_root(self, root_digest: str | None) -> None:
         """Record the digest of version 0's header in the chain that the ready member serves."""
         if root_digest and self.is_ready:

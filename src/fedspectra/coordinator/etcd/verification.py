@@ -83,6 +83,8 @@ class MemberVerifier:
         self._storage = storage
         self._peers = peers
         self._read_status = read_status
+        self.is_check_requested = False
+        """Makes `monitor_state` start its next check now."""
 
     async def wait_until_verified(self, *, is_resumed: bool = False) -> None:
         """Return once the member votes, has applied a write barrier and has a majority's state.
@@ -122,7 +124,7 @@ class MemberVerifier:
         checked_revision = 0
         while True:
             # Counted from the end of a slow check, the next could follow its digest's compaction.
-            checked_revision = await _wait_for_next_check(get_revision, checked_revision)
+            checked_revision = await self._wait_for_next_check(get_revision, checked_revision)
             await self._find_peer_with_leader()
             try:
                 await self._is_state_confirmed(self._config.majority)
@@ -303,13 +305,12 @@ class MemberVerifier:
             await self._peers.call_peers("status", MemberStatus, lambda s: bool(find_digest(s)))
         )
 
-
-async def _wait_for_next_check(get_revision: Callable[[], int], checked_revision: int) -> int:
-    """Return the revision at which a check is due. The last began at `checked_revision`, or 0."""
-    deadline = time.monotonic() + CHECK_INTERVAL
-    while time.monotonic() < deadline:
-        await asyncio.sleep(2 * _RETRY_DELAY)
-        checked_revision = checked_revision or get_revision()
-        if get_revision() - checked_revision >= CHECK_REVISION_COUNT:
-            break
-    return get_revision()
+    async def _wait_for_next_check(self, get_revision: Callable[[], int], checked: int) -> int:
+        """Return the revision at which a check is due. The last began at `checked`, or 0."""
+        deadline, self.is_check_requested = time.monotonic() + CHECK_INTERVAL, False
+        while time.monotonic() < deadline and not self.is_check_requested:
+            await asyncio.sleep(2 * _RETRY_DELAY)
+            checked = checked or get_revision()
+            if get_revision() - checked >= CHECK_REVISION_COUNT:
+                break
+        return get_revision()

@@ -4,13 +4,14 @@ import asyncio
 import pickle
 import socket
 import struct
-from collections.abc import AsyncIterator
+from collections.abc import Callable
 from enum import IntEnum
-from typing import Any
+from typing import Any, cast
 
 _LENGTH_PREFIX = struct.Struct("<Q")
-_READ_BUFFER_BYTES = 1 << 20
-_MAX_FRAME_LENGTH = 128
+_BUFFER_BYTES = 4 << 20
+"""Frames up to this size reuse one buffer, which saves a page fault per 4 KiB."""
+_MAX_FRAME_LENGTH = 64
 """A commit ends thousands of polls in one iteration, and a worker can begin with the first."""
 
 
@@ -18,8 +19,8 @@ class Kind(IntEnum):
     """The kind of a message. Each member's docstring names the sender and the payload."""
 
     REQUEST = 0
-    """Worker: the fields of a `RequestHead`, with lists of pairs for its mappings, and the result
-    of `LocalConnection.take_small_body`."""
+    """Worker: the fields of a `RequestHead`, with the identity as a pickle and lists of pairs for
+    the mappings, and the result of `LocalConnection.take_small_body`."""
     BODY = 1
     """Worker: the result of `Connection.receive_body`, or its `UnavailableError`."""
     DISCONNECT = 2
@@ -31,30 +32,67 @@ class Kind(IntEnum):
     INTERIM = 5
     """Replica: an `HTTPStatus`."""
     RESPONSE = 6
-    """Replica: a `Response`."""
+    """Replica: the fields of a `Response`."""
     PING = 7
     """Replica: None, for no request. The worker returns it."""
 
 
-ChannelMessage = tuple[Kind, int, Any]
-"""The kind, the worker's number for the request, and the payload."""
+MessageHandler = Callable[[Kind, int, Any], None]
+"""Takes the kind, the worker's number for the request, and the payload."""
 
 
-class Channel:
+class Channel(asyncio.BufferedProtocol):
     """Pickles the messages of each iteration of the event loop as one frame.
 
     An object that several of them contain, such as a model, is therefore copied once.
     """
 
-    def __init__(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        self._reader, self._writer = reader, writer
-        self._unsent: list[ChannelMessage] = []
+    _transport: asyncio.Transport
+    _handle_message: MessageHandler
+
+    def __init__(self) -> None:
+        self._unsent: list[tuple[Kind, int, Any]] = []
+        self._buffer = self._reused_buffer = memoryview(bytearray(_BUFFER_BYTES))
+        self._received_bytes = 0
+        self._closed: asyncio.Future[Exception | None] = asyncio.Future()
         self.received_frame_count = 0
 
-    @classmethod
-    async def connect(cls, end: socket.socket) -> "Channel":
-        """Return the channel on the socket `end`, which it then owns."""
-        return cls(*await asyncio.open_unix_connection(sock=end, limit=_READ_BUFFER_BYTES))
+    async def connect(self, end: socket.socket, handle_message: MessageHandler) -> None:
+        """Own the socket `end`, and pass each message that arrives on it to `handle_message`."""
+        self._handle_message = handle_message
+        end.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _BUFFER_BYTES)
+        await asyncio.get_running_loop().create_unix_connection(lambda: self, sock=end)
+
+    async def wait_closed(self) -> None:
+        """Return once the other process has ended. Raise the error of `handle_message`, if any."""
+        if (error := await self._closed) and not isinstance(error, OSError):
+            raise error
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+
+    def connection_lost(self, error: Exception | None) -> None:
+        if not self._closed.done():
+            self._closed.set_result(error)
+
+    def get_buffer(self, size_hint: int) -> memoryview:
+        return self._buffer[self._received_bytes :]
+
+    def buffer_updated(self, byte_count: int) -> None:
+        rest, frame_bytes = self._buffer[: self._received_bytes + byte_count], 0
+        while len(rest) >= _LENGTH_PREFIX.size:
+            frame_bytes = _LENGTH_PREFIX.size + _LENGTH_PREFIX.unpack_from(rest)[0]
+            if len(rest) < frame_bytes:
+                break
+            self.received_frame_count += 1
+            for message in pickle.loads(rest[_LENGTH_PREFIX.size : frame_bytes]):
+                self._handle_message(*message)
+            rest, frame_bytes = rest[frame_bytes:], 0
+        if len(rest) < self._received_bytes + byte_count or frame_bytes > len(self._buffer):
+            is_large = frame_bytes > _BUFFER_BYTES
+            self._buffer = memoryview(bytearray(frame_bytes)) if is_large else self._reused_buffer
+            self._buffer[: len(rest)] = rest
+        self._received_bytes = len(rest)
 
     def send_message(self, kind: Kind, request_id: int, payload: object = None) -> None:
         """Queue a message. It is dropped if the other process has ended."""
@@ -64,22 +102,8 @@ class Channel:
         if len(self._unsent) == _MAX_FRAME_LENGTH:
             self._write_frame()
 
-    async def receive_messages(self) -> AsyncIterator[ChannelMessage]:
-        """Yield the messages in order, until the other process has ended."""
-        while True:
-            try:
-                prefix = await self._reader.readexactly(_LENGTH_PREFIX.size)
-                frame = await self._reader.readexactly(*_LENGTH_PREFIX.unpack(prefix))
-            except (EOFError, OSError):
-                return
-            self.received_frame_count += 1
-            messages = pickle.loads(frame)[::-1]
-            del frame  # An idle channel must not keep a large body in memory.
-            while messages:
-                yield messages.pop()
-
     def close(self) -> None:
-        self._writer.transport.abort()
+        self._transport.abort()
 
     def _write_frame(self) -> None:
         messages, self._unsent = self._unsent, []
@@ -88,5 +112,5 @@ class Channel:
         except Exception:
             self.close()  # The worker then exits, so that no request waits for a lost message.
             raise
-        if messages and not self._writer.is_closing():
-            self._writer.writelines([_LENGTH_PREFIX.pack(len(frame)), frame])
+        if messages and not self._transport.is_closing():
+            self._transport.writelines([_LENGTH_PREFIX.pack(len(frame)), frame])

@@ -1,6 +1,7 @@
 """Requests and responses. Every body has a Content-Length."""
 
 import asyncio
+import functools
 import re
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from dataclasses import dataclass, field
@@ -131,10 +132,9 @@ class Request:
         self.identity, self.method, self.path, self.query, self.headers, self.content_length = head
         self.path_parameters: Mapping[str, str] = {}
         self.unread_bytes = self.content_length
-        match = _USER_AGENT_PATTERN.fullmatch(self.headers.get("User-Agent", ""))
-        self.release: str | None = match[1] if match else None
+        self.release = _parse_release(self.headers.get("User-Agent", ""))
         """The release of fedspectra in the User-Agent, or None for another program."""
-        self.check_access: Callable[[Request], None] = lambda request: None
+        self.check_access: Callable[[Request], None] | None = None
         """Called once the body has arrived, because the key may have been revoked meanwhile."""
         self.send_interim_reply = connection.send_interim_reply
         self._connection = connection
@@ -167,8 +167,14 @@ class Request:
         self.check_length(max_bytes)
         body = await self._connection.receive_body(parse)
         self.unread_bytes = 0
-        self.check_access(self)
+        if self.check_access:
+            self.check_access(self)
         return body
+
+
+@functools.lru_cache(maxsize=16)
+def _parse_release(user_agent: str) -> str | None:
+    return match[1] if (match := _USER_AGENT_PATTERN.fullmatch(user_agent)) else None
 
 
 async def parse_parts(parts: list[bytes], parse: BodyParser[Result]) -> Result:

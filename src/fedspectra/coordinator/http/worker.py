@@ -6,10 +6,12 @@ their requests to the replica over CHANNEL, and exits when the replica does.
 
 import asyncio
 import contextlib
+import functools
 import itertools
 import logging
 import logging.handlers
 import os
+import pickle
 import signal
 import socket
 import sys
@@ -30,8 +32,11 @@ from fedspectra.coordinator.http.server import open_server
 from fedspectra.coordinator.process_settings import configure_server_process
 from fedspectra.pki.tls import create_server_context
 from fedspectra.protocol.errors import UnavailableError
+from fedspectra.protocol.limits import MAX_BANK_COUNT
 from fedspectra.protocol.wire import RELEASE
 from fedspectra.system.event_loop import run_event_loop
+
+_encode_identity = functools.lru_cache(MAX_BANK_COUNT)(pickle.dumps)
 
 
 class _Forwarder(logging.handlers.QueueHandler):
@@ -54,7 +59,8 @@ class _Forwarder(logging.handlers.QueueHandler):
         self._requests[request_id] = connection, response
         query = [*head.query.items()]
         headers = [(str(name), value) for name, value in head.headers.items()]
-        fields = head.identity, head.method, head.path, query, headers, head.content_length
+        identity = _encode_identity(head.identity)
+        fields = identity, head.method, head.path, query, headers, head.content_length
         self._channel.send_message(
             Kind.REQUEST, request_id, (*fields, connection.take_small_body())
         )
@@ -69,20 +75,16 @@ class _Forwarder(logging.handlers.QueueHandler):
             if (read := self._reads.pop(request_id, None)) and read.cancel():
                 await asyncio.wait([read])
 
-    async def run(self) -> None:
-        """Return once the replica has ended."""
-        async for kind, request_id, payload in self._channel.receive_messages():
-            if kind is Kind.PING:
-                self._channel.send_message(kind, request_id)
-            elif request_id in self._requests:
-                self._apply_message(kind, request_id, payload)
-
-    def _apply_message(self, kind: Kind, request_id: int, payload: Any) -> None:
+    def apply_message(self, kind: Kind, request_id: int, payload: Any) -> None:
+        if kind is Kind.PING:
+            self._channel.send_message(kind, request_id)
+        if request_id not in self._requests:
+            return
         connection, response = self._requests[request_id]
         if response.done():
             return
         if kind is Kind.RESPONSE:
-            response.set_result(payload)
+            response.set_result(Response(*payload))
         elif kind is Kind.INTERIM:
             connection.send_interim_reply(payload)
         else:
@@ -122,12 +124,13 @@ async def _receive_connections(inbox: socket.socket, acceptor: TlsListener) -> N
 async def serve_connections(kit_directory: Path, end: socket.socket, inbox: socket.socket) -> None:
     """Serve the connections from `inbox` until the replica at the other side of `end` exits."""
     configure_server_process()
-    forwarder = _Forwarder(await Channel.connect(end))
-    logging.getLogger().addHandler(forwarder)
+    forwarder = _Forwarder(channel := Channel())
     context = create_server_context(kit_directory)
     async with open_server(context, forwarder.forward_request) as acceptor:
+        await channel.connect(end, forwarder.apply_message)
+        logging.getLogger().addHandler(forwarder)
         reception = asyncio.create_task(_receive_connections(inbox, acceptor))
-        await forwarder.run()
+        await channel.wait_closed()
         reception.cancel()
         os._exit(0)  # The kernel closes thousands of connections sooner than the event loop does.
 

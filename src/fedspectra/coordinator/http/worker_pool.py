@@ -14,20 +14,13 @@ import sys
 import time
 from collections import deque
 from collections.abc import Callable
-from http import HTTPStatus
 from pathlib import Path
-from typing import Any, NoReturn
-
-from multidict import CIMultiDict, MultiDict
+from typing import NoReturn
 
 from fedspectra.coordinator.http.channel import Channel, Kind
+from fedspectra.coordinator.http.dispatcher import Dispatcher
 from fedspectra.coordinator.http.messages import (
-    BodyParser,
-    ParsedBody,
-    Request,
     RequestHandler,
-    RequestHead,
-    Response,
 )
 from fedspectra.protocol.wire import RELEASE
 
@@ -124,11 +117,14 @@ class WorkerPool:
             worker_end.close()
             worker_inbox.close()
             inbox.setblocking(False)
-            channel = stack.enter_context(contextlib.closing(await Channel.connect(end.dup())))
+            dispatcher = Dispatcher(channel := Channel(), self._handle_request)
+            stack.callback(dispatcher.cancel_requests)
+            await channel.connect(end.dup(), dispatcher.apply_message)
+            stack.callback(channel.close)
             self._inboxes.append(inbox)
             stack.callback(self._inboxes.remove, inbox)
             stack.callback(asyncio.create_task(_close_when_silent(channel)).cancel)
-            await _answer_requests(channel, self._handle_request)
+            await channel.wait_closed()
         return process.returncode
 
 
@@ -142,62 +138,3 @@ async def _close_when_silent(channel: Channel) -> None:
         missed_count = missed_count + 1 if channel.received_frame_count == frame_count else 0
     logger.warning("an HTTP worker has not answered %d pings", missed_count)
     channel.close()
-
-
-class _WorkerConnection:
-    """The `Connection` of the request `request_id` at the other end of `channel`."""
-
-    task: asyncio.Task[None]
-    body: asyncio.Future[list[bytes] | ParsedBody | Exception]
-
-    def __init__(self, channel: Channel, request_id: int, small_body: bytes | None) -> None:
-        self._channel, self._request_id, self._small_body = channel, request_id, small_body
-
-    async def receive_body(self, parse: BodyParser[Any] | None) -> list[bytes] | ParsedBody:
-        if self._small_body is not None:
-            return [self._small_body]
-        self.body = asyncio.get_running_loop().create_future()
-        self._channel.send_message(Kind.READ, self._request_id, parse)
-        if isinstance(result := await self.body, Exception):
-            raise result
-        return result
-
-    def send_interim_reply(self, status: HTTPStatus) -> None:
-        self._channel.send_message(Kind.INTERIM, self._request_id, status)
-
-
-async def _answer_requests(channel: Channel, handle_request: RequestHandler) -> None:
-    """Return once the worker has ended. That cancels the handlers of its requests."""
-    connections: dict[int, _WorkerConnection] = {}
-
-    async def answer_request(request_id: int, request: Request) -> None:
-        try:
-            response = await handle_request(request)
-        except Exception:
-            logger.exception("%s %s failed", request.method, request.path)
-            response = Response(status=HTTPStatus.INTERNAL_SERVER_ERROR)
-        connections.pop(request_id, None)
-        channel.send_message(Kind.RESPONSE, request_id, response)
-
-    def start_request(request_id: int, fields: Any) -> None:
-        identity, method, path, query, headers, length, small_body = fields
-        head = RequestHead(identity, method, path, MultiDict(query), CIMultiDict(headers), length)
-        new = connections[request_id] = _WorkerConnection(channel, request_id, small_body)
-        new.task = asyncio.create_task(answer_request(request_id, Request(head, new)))
-
-    try:
-        async for kind, request_id, payload in channel.receive_messages():
-            if kind is Kind.REQUEST:
-                start_request(request_id, payload)
-            elif kind is Kind.LOG:
-                logging.getLogger(payload.name).handle(payload)
-            elif request_id not in connections:
-                pass  # The response has crossed this message.
-            elif kind is Kind.DISCONNECT:
-                connections.pop(request_id).task.cancel()
-            elif not connections[request_id].body.done():
-                connections[request_id].body.set_result(payload)
-            del payload
-    finally:
-        for connection in connections.values():
-            connection.task.cancel()

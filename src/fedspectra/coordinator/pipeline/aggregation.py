@@ -20,15 +20,19 @@ _MAX_THREAD_COUNT = 4
 
 def sum_updates(
     coefficients: Mapping[ClientId, float],
-    read_delta: Callable[[ClientId], NDArray[np.float32]],
+    read_delta: Callable[[ClientId], NDArray[np.float32] | None],
     value_count: int,
 ) -> NDArray[np.float64]:
-    """Return the sum of coefficient x delta over the clients in `coefficients`."""
+    """Return the sum of coefficient x delta over the clients in `coefficients`.
+
+    `read_delta` may return None for a delta of zeros, whose addition would change no bit.
+    """
 
     def sum_block(block: Sequence[ClientId]) -> NDArray[np.float64]:
         total, product = np.zeros(value_count), np.empty(value_count)
         for client_id in block:
-            merge_update(total, read_delta(client_id), coefficients[client_id], product)
+            if (delta := read_delta(client_id)) is not None:
+                merge_update(total, delta, coefficients[client_id], product)
         return total
 
     step = np.zeros(value_count)

@@ -28,7 +28,7 @@ from fedspectra.protocol.policy import MAX_POLICY_INTEGER, Policy
 logger = logging.getLogger(__name__)
 
 _RECOVERY_CONCURRENCY = 12
-_MAX_ADDED_COUNT = 2000
+_MAX_ADDED_COUNT = 4000
 """Updates per request to the weighting process, so that the largest ones fit its timeout."""
 
 
@@ -150,8 +150,10 @@ class Aggregator:
         coefficients: dict[ClientId, float],
         optimizer_state: bytes | None,
     ) -> tuple[bytes, bytes | None]:
-        def read_delta(client_id: ClientId) -> NDArray[np.float32]:
+        def read_delta(client_id: ClientId) -> NDArray[np.float32] | None:
             batch, stored = state.updates[client_id]
+            if stored.norm == 0:
+                return None
             if (body := reader.read_update(batch.segment, stored)) is None:
                 raise DamagedSegmentError(
                     f"segment {batch.segment} lacks an intact update of {client_id}"

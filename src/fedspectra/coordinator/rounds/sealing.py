@@ -67,7 +67,7 @@ def decide_seal(
     """
     if not can_seal(state, policy):
         return SealDecision("quorum", math.inf)
-    if not (missing := state.account_counts.keys() - state.updates.keys()):
+    if not (missing := state.missing_clients):
         return SealDecision("clients", 0.0)
     if state.head.header.round == 0:
         # Version 1 takes the detector's reference from its own contributors, and the banks may
@@ -78,7 +78,7 @@ def decide_seal(
     if find_overdue_clients(state, policy.staleness_limit) & missing:
         return SealDecision("overdue_client", policy.round_deadline)
     expected = state.account_counts.keys() if punctual_clients is None else punctual_clients
-    quiet_period = _DEFERRED_QUIET_PERIOD if missing & state.deferrals.keys() else 0.0
+    quiet_period = 0.0 if state.deferrals.keys().isdisjoint(missing) else _DEFERRED_QUIET_PERIOD
     # In the first quarter of a paced round, waiting does not delay the next one.
     earliest = policy.round_interval / 4
     if late_clients := missing & expected:

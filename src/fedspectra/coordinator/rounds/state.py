@@ -90,6 +90,11 @@ class RoundState:
         return sum(self.account_counts.values())
 
     @cached_property
+    def missing_clients(self) -> frozenset[ClientId]:
+        """The clients of `account_counts` without an accepted update."""
+        return frozenset(self.account_counts.keys() - self.updates.keys())
+
+    @cached_property
     def untrained_reasons(self) -> dict[ClientId, UntrainedReason]:
         """The clients whose accepted update has not trained the network."""
         return {
@@ -178,6 +183,7 @@ def _extend_cached_properties(
     vars(state).update(
         account_counts=previous.account_counts,
         enrolled_account_count=previous.enrolled_account_count,
+        missing_clients=previous.missing_clients.difference(added),
         untrained_reasons=previous.untrained_reasons | reasons,
         failed_clients=previous.failed_clients | failed_clients,
         reported_account_count=previous.reported_account_count

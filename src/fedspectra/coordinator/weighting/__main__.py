@@ -7,6 +7,7 @@ file and holds only a cache, so the replica may replace it at any time.
 
 import contextlib
 import gc
+import math
 import os
 import signal
 import sys
@@ -31,9 +32,10 @@ from fedspectra.weighting.weights import ScoredContribution
 
 _COLLECTION_THRESHOLD = 5_000_000
 """Above the objects of a round, so that the cycle collector runs between rounds."""
-_MIN_FORKED_COUNT = 125
-"""So many updates take several times as long to score as a fork does."""
-_MAX_PROCESS_COUNT = min(len(os.sched_getaffinity(0)), 4)
+_UPDATES_PER_FORK = 60
+"""So many updates take as long to score as a fork does. The forks are serial, so the best number of
+processes grows with the square root."""
+_MAX_PROCESS_COUNT = min(len(os.sched_getaffinity(0)), 6)
 _SCORES_DECODER = msgspec.json.Decoder(tuple[list[ScoredContribution], set[str]])
 
 
@@ -55,7 +57,7 @@ class _Round:
         self, updates: list[messages.PendingUpdate], references: dict[int, DirectionReference]
     ) -> set[str]:
         self._meters |= {version: DirectionMeter(each) for version, each in references.items()}
-        count = max(min(len(updates) // _MIN_FORKED_COUNT, _MAX_PROCESS_COUNT), 1)
+        count = max(min(math.isqrt(len(updates) // _UPDATES_PER_FORK), _MAX_PROCESS_COUNT), 1)
         shares, damaged_segments = [updates[start::count] for start in range(count)], set()
         for content in map_in_forks(self._score_updates, shares):
             scores, segments = _SCORES_DECODER.decode(content)
