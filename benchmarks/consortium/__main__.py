@@ -10,25 +10,21 @@ from pathlib import Path
 from benchmarks.consortium.fedspectra_run import run_fedspectra
 from benchmarks.consortium.flower_run import install_flower, run_flower
 from benchmarks.consortium.measurement import summarize_runs
+from benchmarks.consortium.options import add_workload_options, create_paced_workload
 from benchmarks.consortium.processes import CORES, SERVER_CORES
-from benchmarks.consortium.reports import record_reports
+from benchmarks.consortium.reports import enlarge_reports, load_reports
 from benchmarks.consortium.workload import Workload
 
 
 def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
+    add_workload_options(parser)
     add = parser.add_argument
-    add("--banks", type=int, default=400, help="banks beyond the first 400 are small")
     add("--quick", action="store_true", help="one run of 2 rounds, not three of 5")
     add("--repeats", type=int, help="runs of each system")
     add("--rounds", type=int, help="measured rounds per run")
-    add("--interval", type=float, help="seconds between rounds; 12 + banks / 1000 + spread")
-    add("--spread", type=float, default=0.0, help="seconds over which the updates arrive")
-    add("--straggler-share", type=float, default=0.02, help="these train for 10 s, not 1 s")
-    add("--unlabelled-share", type=float, default=0.5, help="of the small banks")
-    add("--no-mailbox", action="store_true", help="omit the reconciliation traffic")
-    add("--model-kib", type=int, default=100, help="in float32; updates are float16")
     add("--no-faults", action="store_true", help="omit the failover and the restart")
+    add("--largest-reports", action="store_true", help="fill each report to its limit of 32 KiB")
     add("--flood", action="store_true", help="add a bank that floods the replicas")
     add("--flower", action="store_true", help="time back-to-back rounds beside Flower instead")
     add("--data-directory", type=Path, default=tempfile.gettempdir(), help="for the replicas")
@@ -36,25 +32,16 @@ def parse_options() -> argparse.Namespace:
 
 
 def create_workload(options: argparse.Namespace) -> Workload:
-    workload = Workload(
-        client_count=options.banks,
-        model_bytes=options.model_kib << 10,
-        round_count=options.rounds or (2 if options.quick else 5),
-        round_interval=0.0,
-    )
+    round_count = options.rounds or (2 if options.quick else 5)
     if options.flower:
-        return workload
-    return replace(
-        workload,
-        round_interval=options.interval or 12 + options.banks / 1000 + options.spread,
-        work_seconds=1.0,
-        spread_seconds=options.spread,
-        straggler_share=options.straggler_share,
-        unlabelled_share=options.unlabelled_share,
-        has_mailbox_traffic=not options.no_mailbox,
-        has_faults=not options.no_faults,
-        has_flooding_client=options.flood,
-    )
+        return Workload(
+            client_count=options.banks,
+            model_bytes=options.model_kib << 10,
+            round_count=round_count,
+            round_interval=0.0,
+        )
+    workload = create_paced_workload(options, round_count)
+    return replace(workload, has_faults=not options.no_faults, has_flooding_client=options.flood)
 
 
 def main() -> None:
@@ -62,7 +49,9 @@ def main() -> None:
     workload = create_workload(options)
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     flower_python = install_flower() if options.flower else None
-    reports = record_reports(workload.measured_versions[-1] + 3)
+    reports = load_reports(options.reports)
+    if options.largest_reports:
+        reports = enlarge_reports(reports)
     own_runs, flower_runs = [], []
     for _ in range(options.repeats or (1 if options.quick else 3)):
         own_runs.append(run_fedspectra(workload, reports, options.data_directory))

@@ -54,6 +54,8 @@ class RecordingParticipant(Participant):
         receipt = await super()._send_update(body, upload)
         assert receipt.update_digest == upload.digest
         self._trace.record_event("receipt", receipt.round, self._index, upload.digest)
+        if upload.needs_admission:
+            self._trace.record_event("admission", receipt.round, self._index)
         return receipt
 
 

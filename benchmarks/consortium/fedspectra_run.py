@@ -6,27 +6,29 @@ import subprocess
 import sys
 import tempfile
 import time
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 
 import numpy as np
+import psutil
 
 from benchmarks.consortium import processes
 from benchmarks.consortium.checks import check_versions
 from benchmarks.consortium.flood_process import FLOODING_CLIENT
 from benchmarks.consortium.measurement import Measurement, measure_round
 from benchmarks.consortium.replicas import Replicas
+from benchmarks.consortium.timeline import Timeline
 from benchmarks.consortium.trace import Trace
 from benchmarks.consortium.workload import Workload, format_client_id, get_account_count
 from fedspectra.coordinator.consortium import allocate_local_addresses, create_consortium
 from fedspectra.operator import OperatorClient
-from fedspectra.protocol.manifest import Manifest
+from fedspectra.protocol.kit import ReplicaAddress
 from fedspectra.protocol.model import ModelSpec, TrainingSpec
 from fedspectra.protocol.policy import Policy, RoundPolicy
-from fedspectra.protocol.tensors import decode_tensors
-from fedspectra.protocol.wire import decode_message
 
 MEMORY_DIRECTORY = Path("/dev/shm")
 """Holds the banks' state. Each real bank has its own disk, and must not load the replicas'."""
+LOG_FILE = "log.txt"
 _FLOOD_DEADLINE = 10.0
 """Ends the first round, which waits for the flooding bank too."""
 _POLL_INTERVAL = 0.02
@@ -42,15 +44,19 @@ def run_fedspectra(workload: Workload, reports: bytes, data_directory: Path) -> 
             Path(stack.enter_context(tempfile.TemporaryDirectory(dir=parent)))
             for parent in (MEMORY_DIRECTORY, data_directory)
         )
-        workload.write(directory)
-        (directory / "reports.json").write_bytes(reports)
-        names = _write_kits(workload, directory)
+        addresses = allocate_local_addresses(3)
+        write_consortium(workload, reports, directory, addresses)
+        names = [address.name for address in addresses]
         replicas = stack.enter_context(Replicas(directory / "replicas", data_directory, names))
         return asyncio.run(_Run(workload, directory, replicas).measure_rounds())
 
 
-def _write_kits(workload: Workload, directory: Path) -> list[str]:
-    """Create the consortium in `directory`, and return the replicas' names."""
+def write_consortium(
+    workload: Workload, reports: bytes, directory: Path, addresses: Sequence[ReplicaAddress]
+) -> None:
+    """Write the kits to `directory`, with all else that `client_process` reads."""
+    workload.write(directory)
+    (directory / "reports.json").write_bytes(reports)
     policy = Policy(
         model=ModelSpec(feature_names=("amount",)),
         training=TrainingSpec(server_learning_rate=1.0, server_momentum=0.0),
@@ -64,9 +70,18 @@ def _write_kits(workload: Workload, directory: Path) -> list[str]:
     if workload.has_flooding_client:
         banks[FLOODING_CLIENT] = 1
     parameters = {"network.values": np.zeros(workload.model_bytes // 4, np.float32)}
-    addresses = allocate_local_addresses(3)
     create_consortium(directory, policy, parameters, addresses, banks)
-    return [address.name for address in addresses]
+
+
+def start_clients(
+    stack: contextlib.ExitStack, directory: Path, groups: Mapping[int, Sequence[int]]
+) -> list[subprocess.Popen]:
+    """Run each of the `groups` of client indices on its core, until `stack` closes."""
+    command = [sys.executable, "-m", f"{__package__}.client_process", directory]
+    return [
+        stack.enter_context(processes.run_process([*command, *each], [core], directory / LOG_FILE))
+        for core, each in groups.items()
+    ]
 
 
 class _Run:
@@ -74,8 +89,9 @@ class _Run:
 
     def __init__(self, workload: Workload, directory: Path, replicas: Replicas) -> None:
         self._workload, self._directory, self._replicas = workload, directory, replicas
-        self._trace, self._log_path = Trace(directory), directory / "log.txt"
+        self._trace, self._log_path = Trace(directory), directory / LOG_FILE
         self._clients: list[subprocess.Popen] = []
+        self._timeline: Timeline | None = None
 
     async def measure_rounds(self) -> Measurement:
         replicas, versions = self._replicas, self._workload.measured_versions
@@ -89,13 +105,18 @@ class _Run:
                 self._start_clients(stack)
                 await self._wait_for_downloads(versions[0] - 1)
                 cpu_seconds = replicas.measure_cpu_seconds()
+                banks = [psutil.Process(each.pid) for each in self._clients]
+                timeline = self._timeline = Timeline(replicas.group_processes() | {"banks": banks})
                 await self._wait_for_downloads(last_version := versions[-1])
+                self._timeline = None
+                print(timeline.format_round(self._trace, last_version), flush=True)
                 result = Measurement.from_trace(
                     self._workload,
                     self._trace,
                     replicas.measure_cpu_seconds() - cpu_seconds,
                     replicas.measure_peak_bytes(),
                 )
+                result.lost_leader_count = replicas.count_lost_leaders()
                 if self._workload.has_faults:
                     result.failover_round_seconds = await self._kill_aggregator(
                         operator, last_version + 1
@@ -104,21 +125,15 @@ class _Run:
                     result.restart_seconds = await self._restart_replicas(last_version + 2)
                     result.peak_bytes = max(result.peak_bytes, replicas.measure_peak_bytes())
                     last_version += 2
-            manifests, models = [], []
-            for version in range(last_version + 1):
-                manifests.append(decode_message(await operator.get_manifest(version), Manifest))
-                models.append(decode_tensors(await operator.get_model(version))["network.values"])
-        check_versions(self._workload, self._trace, manifests, models)
+            await check_versions(self._workload, self._trace, operator, last_version)
         return result
 
     def _start_clients(self, stack: contextlib.ExitStack) -> None:
-        groups = processes.split_clients(self._workload).items()
-        commands = [("client_process", core, indices) for core, indices in groups]
+        groups = processes.split_clients(self._workload)
+        self._clients = start_clients(stack, self._directory, groups)
         if self._workload.has_flooding_client:
-            commands.append(("flood_process", processes.SERVER_CORES[-1], ()))
-        for module, core, indices in commands:
-            command = [sys.executable, "-m", f"{__package__}.{module}", self._directory, *indices]
-            process = processes.run_process(command, [core], self._log_path)
+            command = [sys.executable, "-m", f"{__package__}.flood_process", self._directory]
+            process = processes.run_process(command, processes.SERVER_CORES[-1:], self._log_path)
             self._clients.append(stack.enter_context(process))
 
     async def _kill_aggregator(self, operator: OperatorClient, version: int) -> float:
@@ -157,5 +172,7 @@ class _Run:
 
     async def _poll_processes(self) -> None:
         self._replicas.check_running()
+        if self._timeline:
+            self._timeline.record_sample()
         processes.check_processes(self._clients, self._log_path)
         await asyncio.sleep(_POLL_INTERVAL)

@@ -25,7 +25,7 @@ class Round(NamedTuple):
 
 def measure_round(workload: Workload, trace: Trace, version: int) -> Round:
     """Return the times of the round that produced `version`."""
-    origin = _find_start(trace, version) + workload.work_seconds + workload.spread_seconds
+    origin = find_start(trace, version) + workload.work_seconds + workload.spread_seconds
     downloads, receipts = (
         {
             each.client_index: each.time - origin
@@ -40,7 +40,8 @@ def measure_round(workload: Workload, trace: Trace, version: int) -> Round:
     return Round(last, upload_seconds, first, punctual_count - len(downloads))
 
 
-def _find_start(trace: Trace, version: int) -> float:
+def find_start(trace: Trace, version: int) -> float:
+    """Return the Unix time at which the first bank began to train for `version`."""
     return min(each.time for each in trace.list_events("start", version - 1))
 
 
@@ -52,6 +53,8 @@ class Measurement:
     rounds_per_hour: float
     cpu_seconds_per_round: float
     peak_bytes: int
+    lost_leader_count: int = 0
+    """Before any fault, and with the warm-up rounds."""
     failover_round_seconds: float | None = None
     restart_seconds: float | None = None
 
@@ -83,6 +86,7 @@ def summarize_runs(runs: Sequence[Measurement]) -> dict[str, object]:
         "most_missed_banks": max(each.missed_count for each in rounds),
         "rounds_per_hour": np.median([run.rounds_per_hour for run in runs]),
         "cpu_seconds_per_round": np.median([run.cpu_seconds_per_round for run in runs]),
+        "lost_leaders": sum(run.lost_leader_count for run in runs),
         "peak_gib": max(run.peak_bytes for run in runs) / 2**30,
     }
     if runs[0].restart_seconds is not None:

@@ -41,9 +41,9 @@ def check_processes(processes: Sequence[subprocess.Popen], log_path: Path) -> No
         raise RuntimeError(f"a process failed:\n{log_path.read_text()[-4000:]}")
 
 
-def split_clients(workload: Workload) -> dict[int, range]:
-    """Return the client indices of each client core, which runs them in one process."""
-    cores = CLIENT_CORES[: workload.client_count]
-    return {
-        core: range(start, workload.client_count, len(cores)) for start, core in enumerate(cores)
-    }
+def split_clients(
+    workload: Workload, cores: Sequence[int] = CLIENT_CORES, shard: slice = slice(None)
+) -> dict[int, range]:
+    """Return the client indices of `shard` for each of `cores`, which runs them in one process."""
+    indices = range(workload.client_count)[shard]
+    return {core: indices[start :: len(cores)] for start, core in enumerate(cores[: len(indices)])}

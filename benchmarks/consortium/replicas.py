@@ -4,6 +4,7 @@ import contextlib
 import re
 import subprocess
 import sys
+from collections import defaultdict
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -45,14 +46,31 @@ class Replicas(contextlib.ExitStack):
         for name, process in self.running.items():
             processes.check_processes([process], self._data_directory / f"{name}.log")
 
+    def count_lost_leaders(self) -> int:
+        """Return the largest number of times that one replica has logged the loss of its leader."""
+        logs = ((self._data_directory / f"{name}.log").read_text() for name in self._names)
+        return max(log.count("etcd lost its leader") for log in logs)
+
     def measure_cpu_seconds(self) -> float:
         """Return the sum over all processes of the running replicas."""
         trees = map(self._list_processes, self.running)
-        return sum(sum(process.cpu_times()[:2]) for tree in trees for process in tree)
+        return sum(sum(process.cpu_times()[:4]) for tree in trees for process in tree)
 
     def measure_peak_bytes(self) -> int:
         """Return the largest sum of the peak resident sizes of one replica's processes."""
         return max(sum(map(_read_peak_bytes, self._list_processes(name))) for name in self.running)
+
+    def group_processes(self) -> dict[str, list[psutil.Process]]:
+        """Return the processes of each running replica by kind, such as `1 etcd`."""
+        groups = defaultdict(list)
+        for name in sorted(self.running):
+            server = psutil.Process(self.running[name].pid)
+            for process in (server, *server.children()):
+                command = " ".join(process.cmdline())
+                kind = re.search(r"http|weighting|$", command.partition(" /")[0])[0]
+                kind = "etcd" if process.name() == "etcd" else kind or "server"
+                groups[f"{name.rpartition('-')[2]} {kind}"].append(process)
+        return groups
 
     def _list_processes(self, name: str) -> list[psutil.Process]:
         server = psutil.Process(self.running[name].pid)

@@ -1,15 +1,55 @@
 """What an update carries beside its tensors: a real bank's report."""
 
+import itertools
 import json
 import subprocess
 import sys
 import tempfile
 from pathlib import Path
 
+import msgspec
+
 from fedspectra.operator.run_layout import RunLayout
+from fedspectra.protocol.evidence import MAX_INTERVAL_COUNT, SLOT_SECONDS, STREAM_SOURCE
+from fedspectra.protocol.limits import MAX_METADATA_BYTES
 from fedspectra.protocol.signature import ScoreReport
 
 _RECORDED_BANK_COUNT = 4
+_RECORDED_ROUND_COUNT = 16
+_SPARE_BYTES = 1200
+"""For one interval and the rest of an update's metadata."""
+
+
+def load_reports(path: Path | None) -> bytes:
+    """Return the result of `record_reports`, from or to the file `path` if one is given."""
+    if path and path.exists():
+        return path.read_bytes()
+    content = record_reports(_RECORDED_ROUND_COUNT)
+    if path:
+        path.write_bytes(content)
+    return content
+
+
+def enlarge_reports(content: bytes) -> bytes:
+    """Return the reports of `content`, filled with new intervals nearly to the size limit."""
+    banks = json.loads(content)
+    for reports in banks:
+        template = reports[-1]["evidence"][STREAM_SOURCE]["intervals"][-1]
+        for number, report in enumerate(reports):
+            sources = report["evidence"] = {}
+            for index in itertools.count():
+                source, position = divmod(index, MAX_INTERVAL_COUNT)
+                slot = number * MAX_INTERVAL_COUNT + position
+                start = template["start_time"] + slot * SLOT_SECONDS
+                times = {"start_time": start, "end_time": start + SLOT_SECONDS}
+                evidence = sources.setdefault(
+                    f"source-{source}" if source else STREAM_SOURCE,
+                    {"previous_token": str(slot - 1), "intervals": []},
+                )
+                evidence["intervals"].append(template | times | {"token": str(slot)})
+                if len(msgspec.json.encode(report)) > MAX_METADATA_BYTES - _SPARE_BYTES:
+                    break
+    return json.dumps(banks).encode()
 
 
 def record_reports(round_count: int) -> bytes:

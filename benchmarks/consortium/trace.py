@@ -8,7 +8,10 @@ from typing import NamedTuple
 
 
 class Event(NamedTuple):
-    """`kind` is `download` or `start` (of training) for `version`, or `receipt` of that round."""
+    """`kind` is `download` or `start` (of training) for `version`, or `receipt` of that round.
+
+    An `admission` follows a receipt for which the bank had to ask for admission.
+    """
 
     kind: str
     version: int

@@ -1,6 +1,6 @@
 """A replica's data directory with a long history.
 
-Every version has its own header. The manifests repeat with a period of 97 versions, because a
+Every version has its own header. The manifests repeat with a period of 53 versions, because a
 year of distinct ones is over 40 GB. Only the first pack holds them, and a page still decompresses
 and verifies each one that it samples.
 """
@@ -20,33 +20,20 @@ from fedspectra.coordinator.pipeline.publication import (
 )
 from fedspectra.coordinator.rounds.records import Seal
 from fedspectra.coordinator.storage.packing import MAX_PACK_VERSION_COUNT
-from fedspectra.graph.build import build_graph
 from fedspectra.protocol.base import compute_digest
 from fedspectra.protocol.manifest import Contribution
 from fedspectra.protocol.model import ValidationMetrics
-from fedspectra.protocol.signature import Signature
+from fedspectra.protocol.signature import ScoreReport
 from fedspectra.protocol.wire import format_update_id
-from fedspectra.signature import compute_signature
-from fedspectra.simulation.generation import GenerationSettings, generate_consortium
 from fedspectra.weighting import create_initial_state, weigh_round
 
-_MANIFEST_COUNT = 97
+_WEIGHED_ROUND_COUNT = 4
+_MANIFEST_COUNT = 53
 
 
-def compute_signatures(client_ids: list[str]) -> dict[str, Signature]:
-    """Return the signatures of 40 generated banks, repeated over `client_ids`."""
-    signatures = []
-    for bank in generate_consortium(
-        GenerationSettings(bank_count=40, snapshot_count=2, append=True)
-    ):
-        first, second = bank.snapshots
-        previous = build_graph(first.accounts, first.transfers)
-        graph = build_graph(second.accounts, second.transfers, previous, second.is_append)
-        signatures.append(compute_signature(graph, previous))
-    return {name: signatures[index % len(signatures)] for index, name in enumerate(client_ids)}
-
-
-def write_history(kit_directory: Path, signatures: dict[str, Signature], version_count: int) -> int:
+def write_history(
+    kit_directory: Path, reports: dict[str, list[ScoreReport]], version_count: int
+) -> int:
     """Make the replica start as a restore of `version_count` versions; return a manifest's size."""
     genesis = read_genesis(kit_directory)
     account_counts = {name: each.account_count for name, each in genesis.enrollments.items()}
@@ -54,27 +41,13 @@ def write_history(kit_directory: Path, signatures: dict[str, Signature], version
     rng, state, headers = np.random.default_rng(0), create_initial_state(), []
     blobs: dict[str, bytes] = {}
     for version in range(min(_MANIFEST_COUNT, version_count)):
-        contributions = [
-            Contribution(
-                client_id=name,
-                update_id=format_update_id(name, version),
-                update_digest=(digest := rng.bytes(32).hex()),
-                base_version=version,
-                graph_version=digest[:32],
-                account_count=account_counts[name],
-                snapshot=version + 1,
-                snapshot_id=digest[:32],
-                scores=scores,
-                repaired_scores=None,
-                update_norm=1.0,
-                validation=ValidationMetrics(
-                    auprc=rng.uniform(0.3, 0.5), loss=rng.uniform(0.1, 0.2)
-                ),
-            )
-            for name, scores in signatures.items()
-        ]
-        weights = weigh_round(contributions, state, genesis.policy, version)
-        state = weights.state
+        if version < _WEIGHED_ROUND_COUNT:
+            contributions = [
+                _create_contribution(name, account_counts[name], version, each[version], rng)
+                for name, each in reports.items()
+            ]
+            weights = weigh_round(contributions, state, genesis.policy, version)
+            state, contributors = weights.state, encode_contributors(weights.contributors)
         content = VersionContent(
             version=version + 1,
             round=version + 1,
@@ -83,7 +56,7 @@ def write_history(kit_directory: Path, signatures: dict[str, Signature], version
             model=genesis.model,
             detector_state=state,
             seal=seal,
-            contributors=encode_contributors(weights.contributors),
+            contributors=contributors,
         )
         publication = create_publication(content, None)
         blobs |= publication.blobs
@@ -107,8 +80,23 @@ def write_history(kit_directory: Path, signatures: dict[str, Signature], version
     index = IncidentIndex(
         version=version_count,
         header_digest=parent_digest,
-        last_versions=dict.fromkeys(signatures, version_count),
+        last_versions=dict.fromkeys(reports, version_count),
     )
     (kit_directory / "data" / "incidents").write_bytes(index.encode())
     set_restored_header(kit_directory, parent_digest)
     return len(publication.blobs[publication.header.manifest_digest])
+
+
+def _create_contribution(
+    name: str, account_count: int, version: int, report: ScoreReport, rng: np.random.Generator
+) -> Contribution:
+    return Contribution(
+        **msgspec.structs.asdict(report),
+        client_id=name,
+        update_id=format_update_id(name, version),
+        update_digest=rng.bytes(32).hex(),
+        base_version=version,
+        account_count=account_count,
+        update_norm=1.0,
+        validation=ValidationMetrics(auprc=rng.uniform(0.3, 0.5), loss=rng.uniform(0.1, 0.2)),
+    )

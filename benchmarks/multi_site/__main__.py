@@ -10,6 +10,9 @@ from pathlib import Path
 
 import psutil
 
+from benchmarks.consortium.options import add_workload_options
+from benchmarks.multi_site import synthetic
+
 
 def write_kits(options: argparse.Namespace) -> None:
     """Write the consortium's kits, for replicas on HOSTS, to DIRECTORY/kits."""
@@ -33,38 +36,6 @@ def run_banks(options: argparse.Namespace) -> None:
     from benchmarks.multi_site.banks import run_shard
 
     run_shard(options.directory, options.dataset, options.shard, options.shards, options.rounds)
-
-
-def write_synthetic_kits(options: argparse.Namespace) -> None:
-    """Write the kits of banks without graphs, for replicas on HOSTS, to DIRECTORY/kits."""
-    from benchmarks.multi_site.synthetic import VALUE_COUNT
-    from fedspectra.protocol.model import ModelSpec
-    from fedspectra.protocol.policy import Policy, RoundPolicy
-    from tests.faults.cluster import ClusterSettings, write_remote_consortium
-    from tests.faults.workload import create_parameters
-
-    rounds = RoundPolicy(round_interval=options.round_interval)
-    settings = ClusterSettings(
-        account_counts={f"bank-{index:04d}": 1_000_000 for index in range(options.banks)},
-        policy=Policy(model=ModelSpec(feature_names=("x",)), rounds=rounds),
-        parameters=create_parameters(VALUE_COUNT),
-    )
-    write_remote_consortium(options.directory, settings, options.hosts)
-
-
-def run_synthetic_banks(options: argparse.Namespace) -> None:
-    """Run one shard of the banks without graphs, until interrupted."""
-    from benchmarks.multi_site.synthetic import run_shard
-
-    run_shard(options.directory, options.shard, options.shards)
-
-
-def report_rounds(options: argparse.Namespace) -> None:
-    """Print the round times so far."""
-    from benchmarks.multi_site.rounds import summarize_rounds
-
-    operator_kit = options.directory / "kits" / "operator"
-    print(json.dumps(asyncio.run(summarize_rounds(operator_kit, options.since))))
 
 
 def record_usage(options: argparse.Namespace) -> None:
@@ -118,15 +89,14 @@ def main() -> None:
     banks = add_command("banks", run_banks)
     banks.add_argument("dataset", type=Path)
     banks.add_argument("--rounds", type=int, default=40)
-    synthetic_kits = add_command("prepare-synthetic", write_synthetic_kits)
+    synthetic_kits = add_command("prepare-synthetic", synthetic.write_kits)
     synthetic_kits.add_argument("hosts", nargs="+")
-    synthetic_kits.add_argument("--banks", type=int, default=400)
-    synthetic_kits.add_argument("--round-interval", type=float, default=0.0)
-    for command in (banks, add_command("synthetic-banks", run_synthetic_banks)):
+    add_workload_options(synthetic_kits)
+    for command in (banks, add_command("synthetic-banks", synthetic.run_shard)):
         command.add_argument("--shard", type=int, default=0)
         command.add_argument("--shards", type=int, default=1)
-    rounds = add_command("rounds", report_rounds)
-    rounds.add_argument("--since", type=float, default=0.0, help="Unix time")
+    add_command("check", synthetic.check_shard)
+    add_command("rounds", synthetic.report_rounds)
     usage = add_command("usage", record_usage)
     usage.add_argument("name", help="the machine's name in the report")
     usage.add_argument("pid", type=int)
