@@ -52,6 +52,10 @@ class Table:
     methods: Sequence[str]
     reference: str
 
+    @property
+    def dataset(self) -> str:
+        return self.case if isinstance(self.case, str) else self.case.dataset
+
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
@@ -59,10 +63,13 @@ def main() -> None:
     parser.add_argument("--data", type=Path, help="holds the public datasets")
     parser.add_argument("--suite", action="append", choices=SUITES)
     parser.add_argument("--method", nargs="+", help="run only these methods")
+    parser.add_argument("--dataset", nargs="+", help="run only these datasets")
     parser.add_argument("--workers", type=int, default=len(os.sched_getaffinity(0)))
     arguments = parser.parse_args()
     suites = arguments.suite or SUITES
     tables = list_tables(suites, arguments.data is not None, arguments.quick)
+    if arguments.dataset:
+        tables = [each for each in tables if each.dataset in arguments.dataset]
     if chosen := arguments.method:
         tables = [
             replace(each, methods=[name for name in each.methods if name in chosen])
