@@ -2,11 +2,13 @@
 
 from dataclasses import replace
 
+import msgspec
 import polars as pl
 import pytest
 
 from benchmarks.stream_detection.replay import report_feed
 from fedspectra.detection.stream_statistics import STREAM_STATISTICS
+from fedspectra.protocol.evidence import Evidence
 from fedspectra.signature.stream.measures import STATISTICS
 from tests.support.signature.stream.feeds import HISTORY_END, create_feed
 from tests.support.signature.stream.running_bank import DST, SRC, STEP, TIME, sample_share
@@ -66,3 +68,15 @@ def test_full_pages_without_a_baseline_give_no_score_with_an_undefined_rate():
     run = report_feed(replace(feed, transfers=rows))
     intervals = [i for each in run.contributions[1:] for i in each.evidence["stream"].intervals]
     assert all(score.rate >= 0 for each in intervals for score in each.scores.values())
+
+
+def test_full_pages_that_began_in_the_history_give_valid_scores():
+    feed = create_feed(step_count=24, history_days=2, rows_per_slot=370)
+    page_size = pl.when(STEP > 0).then(500).otherwise(100)
+    rows = feed.transfers.filter(pl.int_range(pl.len()).over(TIME // 300) < page_size)
+    run = report_feed(replace(feed, transfers=rows))
+    assert run.flags[-1]
+    for contribution in run.contributions:
+        msgspec.msgpack.decode(
+            msgspec.msgpack.encode(contribution.evidence), type=dict[str, Evidence]
+        )

@@ -126,7 +126,8 @@ def create_intervals(
     has_error = (deviations.values >= _MIN_RATE_DEVIATION) | (deviations.recent_means > _MIN_MEAN)
     has_error |= np.array([statistic.name in alarms for statistic in STATISTICS])
     errors = (has_error * 2 ** np.rint(np.log2(deviations.standard_errors).clip(-8, 4))).tolist()
-    rates = np.where(deviations.values >= _MIN_RATE_DEVIATION, deviations.rates, 0).tolist()
+    # An adjusted deviation can be large although the rate is below the history's.
+    rates = np.where(deviations.values >= _MIN_RATE_DEVIATION, deviations.rates.clip(0), 0).tolist()
     ages = np.where(deviations.values >= _MIN_RATE_DEVIATION, deviations.ages, 0).tolist()
     times = [round_time(edge) for edge in edges.tolist()]
     return [
