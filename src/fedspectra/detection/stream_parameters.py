@@ -139,6 +139,8 @@ class StreamParameters(NamedTuple):
     """The error per row of a batch, which may use ids in its own way."""
     late_row_penalty: float = 3.0
     """Rows that commit late fill a time gap at `exp(-late_row_penalty)` of the rate around it."""
+    max_gap_rate_multiple: float = 3.0
+    """A time gap lacks at most this multiple of the rows that are usual at its time of day."""
     inner_gap_penalty: float = 8.0
     """Subtracted from the log likelihood ratio of a gap inside a slot, the largest of many."""
     page_gap_deviation: float = 4.0
@@ -149,6 +151,8 @@ class StreamParameters(NamedTuple):
     # Revisions.
     rate_error: float = 0.3
     """The relative error of an incident's rate, and of the calendar's rows in its period."""
+    min_true_rate_share: float = 0.62
+    """A drop's rate is at least this share of its incident's, the largest of several estimates."""
     max_remaining_share: float = 0.6
     """A period that keeps a larger share of its faulty rows counts as uncorrected."""
     min_reproducible_deviation: float = 3.0

@@ -18,10 +18,11 @@ def bank(tmp_path, monkeypatch, request):
     return run_drop(tmp_path, monkeypatch, getattr(request, "param", None))
 
 
-def run_drop(directory, monkeypatch, change_parts=None, deliver=None):
+def run_drop(directory, monkeypatch, change_parts=None, deliver=None, rates=(DROP_RATE, DROP_RATE)):
     """Return a bank with a closed drop of `DROP_RATE`, from scores of `missing_rows`.
 
     `change_parts(bank)` runs before the incident closes. `deliver` is that of `run_steps`.
+    `rates` has the true rate and the reported one.
     """
     create_contribution, scores = running_bank.create_contribution, {}
 
@@ -33,13 +34,13 @@ def run_drop(directory, monkeypatch, change_parts=None, deliver=None):
     monkeypatch.setattr(running_bank, "create_contribution", add_reconciliation)
     bank = RunningBank(directory, history_days=2, rows_per_slot=60)
     for step in range(1, FAULTY_STEPS.stop + 8):
-        rate, end = DROP_RATE * (step in FAULTY_STEPS), HISTORY_END + 300 * step
+        rate, end = rates[0] * (step in FAULTY_STEPS), HISTORY_END + 300 * step
         interval = Interval(
             token=str(end),
             snapshot=1,
             start_time=end - 300,
             end_time=end,
-            scores={"missing_rows": Score(9.0 * bool(rate), 0.01, rate)},
+            scores={"missing_rows": Score(9.0 * bool(rate), 0.01, rates[1] * bool(rate))},
         )
         scores["reconciliation"] = Evidence(intervals=(interval,))
         bank.run_steps(1, lambda rows, rate=rate: sample_share(rows, 1 - rate), deliver)
@@ -58,6 +59,12 @@ def test_trust_follows_the_replaced_parts_across_restarts(bank):
     bank.restart("graphs")
     replace_parts(bank, FAULTY_STEPS)
     assert bank.run_steps(2)[-1].trust > 0.98
+
+
+def test_drop_whose_rate_was_overestimated_is_corrected_by_all_its_rows(tmp_path, monkeypatch):
+    bank = run_drop(tmp_path, monkeypatch, rates=(0.25, 0.35))
+    replace_parts(bank, FAULTY_STEPS)
+    assert bank.run_steps(2)[-1].trust == 1
 
 
 def test_appended_rows_restore_trust_until_they_are_deleted(bank):

@@ -226,9 +226,9 @@ class _Period:
         )
         """Whether scoring the slots again would show the fault if it remained."""
 
-    def count_faulty_rows(self, scored: RowLedger) -> float:
-        """Return the wrong or missing rows that the incident's rate implies, at least 1."""
-        rate, kind = self.incident.rate, self.incident.kind
+    def count_faulty_rows(self, scored: RowLedger, rate_factor: float = 1.0) -> float:
+        """Return the wrong or missing rows at `rate_factor` times the incident's rate, or 1."""
+        rate, kind = rate_factor * self.incident.rate, self.incident.kind
         # The rate is a share of the true rows.
         if kind == "drop":
             rate /= max(1 - rate, PARAMETERS.min_kept_share)
@@ -271,6 +271,8 @@ class _Period:
             gained_count = after.sum() - before.sum() * self._measure_late_factor(
                 scored, current, incidents
             )
+            if gained_count >= self.count_faulty_rows(scored, PARAMETERS.min_true_rate_share):
+                return 1.0
             return float(gained_count / self.count_faulty_rows(scored))
         # Wrong rows also show when they are scored again, so a rate may be twice the true one.
         return 2 * self.count_changes(scored, current)[1] / self.count_faulty_rows(scored)
