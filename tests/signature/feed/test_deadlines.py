@@ -63,6 +63,17 @@ def test_single_holiday_is_no_incident(day, period):
         assert ExportJob(seed, period, end=230, **settings).run().incidents == [], seed
 
 
+@pytest.mark.parametrize("day", [1, 3, 7])
+@pytest.mark.parametrize("period", [300, HOUR, DAY])
+def test_two_holidays_of_a_small_bank_are_no_incident_unlike_a_third_day(day, period):
+    settings = {"row_hours": DAYTIME, "row_day_count": 5, "rows_per_hour": 40, "end": 400}
+    for seed in SEEDS:
+        job = ExportJob(seed, period, closed=(24 * day, 24 * day + 48), **settings)
+        assert job.run().incidents == [], seed
+    ((kind, opened_at, _),) = ExportJob(0, period, held=(24 * 8, 999), **settings).run().incidents
+    assert kind == "stale" and opened_at < 24 * 11 + period / HOUR
+
+
 def test_lost_state_neither_delays_nor_ends_the_incident_of_a_dead_feed():
     expected = ExportJob(held=(35, 80)).run()
     assert all(ExportJob(held=(35, 80), lost_state_at=h).run() == expected for h in (40, 70))

@@ -161,3 +161,9 @@ def test_batch_posting_with_the_times_of_its_orders_shows_no_jump(seed):
     live = [(300 * step, create_part(step)[::10]) for step in range(12)]
     posting = [(300 * step, rng.uniform(-12 * HOUR, 0, 12)) for step in range(12, 36)]
     assert list_offsets(live + posting)[-1].jump_time is None
+
+
+def test_backlog_that_drains_between_sparse_live_rows_shows_no_jump():
+    live = [(300 * step, create_part(step)[:2]) for step in (*range(6), *range(52, 56))]
+    backlog = [(300 * step, create_part(step - 46)[:2]) for step in range(56, 62)]
+    assert list_offsets(live + backlog)[-1].jump_time is None

@@ -117,7 +117,13 @@ class DeliveryLog(msgspec.Struct, kw_only=True):
         if len(self.intervals) < 2:
             return overdue_at + WEEK_SECONDS
         timeout = _MIN_MISSED_SLOT_COUNT * round_duration(activity.mean_gap)
-        time = schedule.find_open_time(overdue_at + max(timeout, _UNDECLARED_TIMEOUT))
+        timeout = max(timeout, _UNDECLARED_TIMEOUT)
+        routine_gaps = self.gaps.list_nearby_gaps(self.delivered_at)
+        has_closed = max([overdue_at - self.delivered_at, *routine_gaps]) > MAX_SHORT_GAP
+        if activity.is_small and has_closed and not schedule.holidays:
+            # A job that has stopped at its closing time may keep two holidays in a row.
+            timeout += DAY_SECONDS
+        time = schedule.find_open_time(overdue_at + timeout)
         # A small bank's last delivery before a holiday can precede its closing time by hours.
         lookahead = activity.is_small * 2 * MAX_SHORT_GAP
         time = max(

@@ -38,9 +38,13 @@ class Gaps(msgspec.Struct, frozen=True):
 
     def find_short_gap(self, time: float) -> float:
         """Return the longest short gap that began near the time of day of `time`, or 0."""
-        starts, lengths = self.periods[:, 0], np.diff(self.periods)[:, 0]
-        is_near = (time - starts + MAX_SHORT_GAP) % DAY_SECONDS <= 2 * MAX_SHORT_GAP
-        return float(lengths[is_near & (lengths <= MAX_SHORT_GAP)].max(initial=0))
+        lengths = self.list_nearby_gaps(time)
+        return float(lengths[lengths <= MAX_SHORT_GAP].max(initial=0))
+
+    def list_nearby_gaps(self, time: float) -> Float64Array:
+        """Return the lengths of the gaps that began near the time of day of `time`."""
+        is_near = (time - self.periods[:, 0] + MAX_SHORT_GAP) % DAY_SECONDS <= 2 * MAX_SHORT_GAP
+        return np.asarray(np.diff(self.periods)[is_near, 0])
 
     def find_long_gap_end(self, start_time: float, end_time: float) -> float | None:
         """Return the latest end of a long gap that recurs between the two times, or None."""

@@ -24,10 +24,11 @@ from fedspectra.signature.feed.schedule import FeedSchedule
 from fedspectra.signature.stream.slots import LATE_SECONDS, is_night
 
 _MIN_CLUSTER_SHARE = 0.1
-_MAX_SERIES_COUNT = 8
+_MAX_SERIES_COUNT, _MAX_PAUSE_COUNT = 8, 4
 _MAX_JITTER = 900
 _MIN_DELIVERY_COUNT, _MIN_ROW_COUNT = 3, 5
 """What a series needs since the last live delivery to replace the live one."""
+_MIN_SPARSE_DELIVERY_COUNT = 8
 _SAMPLE_COUNT = 5
 _MAX_UNMATCHED_COUNT = 12
 """After more deliveries without a steady offset, the next one has not followed a jump."""
@@ -77,6 +78,8 @@ class OffsetTracker(msgspec.Struct, kw_only=True):
     history_end: _Sample | None = None
     """The offset of the history's last row when the observation began. If the first appends were
     already shifted, their correction returns to it."""
+    pauses: tuple[tuple[float, float], ...] = ()
+    """The data times of the last long gaps of `live`, into which a backlog can drain."""
 
     def record_history_end(self, data_time: float, observed_time: float) -> None:
         """Note that the rows reached `data_time` when the observation began at `observed_time`."""
@@ -100,7 +103,8 @@ class OffsetTracker(msgspec.Struct, kw_only=True):
         schedule: FeedSchedule,
     ) -> None:
         """Add a delivery of rows with the sorted data `times`. `arrived_at` may be unknown."""
-        clusters, has_live_rows = _find_clusters(times), False
+        usual_count = _count_usual_rows(self.live) or len(times)
+        clusters, has_live_rows = _find_clusters(times, usual_count), False
         for cluster in clusters:
             series = self._find_series(cluster, arrived_at) or self._start_series(
                 cluster, arrived_at, activity
@@ -111,6 +115,8 @@ class OffsetTracker(msgspec.Struct, kw_only=True):
             if not is_slice and series is not self.live:
                 # A batch posting spreads rows of many old times over a few deliveries.
                 series.samples, series.row_count = [], 0
+            if series is self.live and cluster.start - series.end >= PARAMETERS.min_clock_shift:
+                self.pauses = (*self.pauses, (series.end, cluster.start))[-_MAX_PAUSE_COUNT:]
             _extend_series(series, cluster, arrived_at)
             if series is self.live:
                 has_live_rows = True
@@ -127,6 +133,9 @@ class OffsetTracker(msgspec.Struct, kw_only=True):
                     each.samples[-1].arrived_at - each.first_arrived_at >= HOUR_SECONDS
                 )
                 each.samples, each.row_count = each.samples[-1:], 0
+            return
+        # A few deliveries of a small bank can lack live rows by chance.
+        if self.live and activity.is_small and self.unmatched_count < _MIN_SPARSE_DELIVERY_COUNT:
             return
         if steady := [each for each in self.others if _is_steady(each, self.live)]:
             self._replace_live(max(steady, key=lambda each: each.row_count), schedule)
@@ -154,6 +163,9 @@ class OffsetTracker(msgspec.Struct, kw_only=True):
         continuous = [each for each in (self.live, *self.others) if each and not each.jump]
         latest = max(continuous, key=lambda each: each.end, default=None)
         jump = _measure_jump(latest, cluster, activity) if latest else 0.0
+        is_backlog = any(start < cluster.median < end for start, end in self.pauses)
+        if is_backlog and not activity.is_idle(cluster.median):
+            jump = 0.0
         if self.others and abs(cluster.start - self.others[-1].end) <= 2 * SLOT_SECONDS:
             jump = self.others[-1].jump
         return _Series(
@@ -182,11 +194,12 @@ class OffsetTracker(msgspec.Struct, kw_only=True):
         )
 
 
-def _find_clusters(times: Float64Array) -> list[_Cluster]:
-    """Return the latest clusters of the sorted `times`, without the much smaller ones."""
+def _find_clusters(times: Float64Array, usual_count: int) -> list[_Cluster]:
+    """Return the latest clusters of the sorted `times`, without those that are much smaller than
+    both the largest one and `usual_count`."""
     bounds = np.flatnonzero(np.diff(times, prepend=-np.inf, append=np.inf) > LATE_SECONDS)
     counts = np.diff(bounds)
-    indices = np.flatnonzero(counts >= _MIN_CLUSTER_SHARE * counts.max())
+    indices = np.flatnonzero(counts >= _MIN_CLUSTER_SHARE * min(counts.max(), usual_count))
     indices = np.sort(
         indices[np.argsort(counts[indices], kind="stable")][-_MAX_SERIES_COUNT // 2 :]
     )
@@ -242,8 +255,12 @@ def _is_steady(series: _Series, live: _Series | None) -> bool:
         return False
     first, last = series.samples[0], series.samples[-1]
     has_pace = abs(last.offset - first.offset) <= (last.arrived_at - first.arrived_at) / 3
-    usual_count = median_high(each.row_count for each in live.samples) if live else 0
-    return has_pace and series.row_count >= max(_MIN_ROW_COUNT, usual_count / 3)
+    return has_pace and series.row_count >= max(_MIN_ROW_COUNT, _count_usual_rows(live) / 3)
+
+
+def _count_usual_rows(live: _Series | None) -> int:
+    """Return the rows of a delivery of the `live` series, or 0 if there is none."""
+    return median_high(each.row_count for each in live.samples) if live else 0
 
 
 def _measure_jump(series: _Series, cluster: _Cluster, activity: RowActivity) -> float:
