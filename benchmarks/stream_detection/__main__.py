@@ -71,6 +71,7 @@ def parse_arguments() -> argparse.Namespace:
         help="each bank has input.control_totals, with periods of this multiple of 300 seconds",
     )
     parser.add_argument("--matching", action="store_true", help="reconciled banks match rows too")
+    parser.add_argument("--sources", action="store_true", help="also without matching, and counts")
     parser.add_argument("--ablate", action="store_true", help="also without each statistic")
     parser.add_argument("--monitor", action="store_true", help="also a volume monitor")
     parser.add_argument("--processes", type=int, default=4)

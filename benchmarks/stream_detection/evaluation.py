@@ -39,6 +39,9 @@ def evaluate_consortium(
     started_at = time.monotonic()
     runs = _load_runs(arguments, consortium, locations)
     variants = {DETECTOR: runs}
+    if arguments.sources:
+        for label, names in _GROUPS.items():
+            variants[f"without {label}"] = _decide_without_scores(runs, names)
     if arguments.ablate:
         variants |= _iter_ablations(runs)
     if arguments.monitor:
@@ -82,23 +85,27 @@ def _load_runs(
 
 
 def _iter_ablations(runs: list[BankRun]) -> Iterator[tuple[str, list[BankRun]]]:
-    """Yield the runs without each statistic that is evidence of an incident, and `_GROUPS`.
+    """Yield the runs without each statistic that is evidence of an incident.
 
-    Only the banks with such an incident are decided again, from their recorded updates.
+    Only the banks with such an incident are decided again, so common events are discounted less.
     """
     names_by_bank = [{name for i in run.incidents.values() for name in i.evidence} for run in runs]
-    groups = {name: {name} for name in sorted(set().union(*names_by_bank))} | _GROUPS
-    for label, removed in groups.items():
-        changed = {
-            run.bank_id: dataclasses.replace(
-                run, contributions=[_remove_scores(each, removed) for each in run.contributions]
-            )
-            for run, names in zip(runs, names_by_bank, strict=True)
-            if names & removed
-        }
-        if changed:
-            decide_consortium([*changed.values()], WeightingPolicy())
-            yield f"without {label}", [changed.get(run.bank_id, run) for run in runs]
+    for name in sorted(set().union(*names_by_bank)):
+        alarmed = [run for run, names in zip(runs, names_by_bank, strict=True) if name in names]
+        changed = {run.bank_id: run for run in _decide_without_scores(alarmed, {name})}
+        yield f"without {name}", [changed.get(run.bank_id, run) for run in runs]
+
+
+def _decide_without_scores(runs: list[BankRun], names: Collection[str]) -> list[BankRun]:
+    """Return copies of `runs`, decided from their recorded updates without the scores `names`."""
+    runs = [
+        dataclasses.replace(
+            run, contributions=[_remove_scores(c, names) for c in run.contributions]
+        )
+        for run in runs
+    ]
+    decide_consortium(runs, WeightingPolicy())
+    return runs
 
 
 def _remove_scores(contribution: Contribution, names: Collection[str]) -> Contribution:
