@@ -79,6 +79,14 @@ def test_export_that_pauses_for_3_hours_is_no_incident():
     assert not replay_rows(rows.with_columns(step=delivery_step)).incidents
 
 
+@expect_failure("False alarms: the outage's slots get only its credits, like a lost channel")
+def test_outage_whose_credits_keep_the_payers_time_is_no_incident():
+    rows, time = create_feed().transfers, pl.col("timestamp")
+    delay = 16 * STEP.is_between(12, 27)
+    rows = rows.with_columns(time + 300 * delay * (pl.col("src") < 10_000), STEP + delay)
+    assert not replay_rows(rows).incidents
+
+
 @expect_failure("K16: a payday has new pairs and reversed roles too")
 @pytest.mark.parametrize("fault", ["wrong_mapping", "swapped"])
 def test_wrong_accounts_during_a_surge_are_an_incident(fault):

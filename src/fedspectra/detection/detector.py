@@ -34,7 +34,12 @@ from fedspectra.detection.parameters import PARAMETERS
 from fedspectra.detection.signatures import SignatureDetector, create_first_banks
 from fedspectra.detection.source_changes import transfer_alarms_to_window
 from fedspectra.detection.state import BankState, DetectorState
-from fedspectra.detection.stream_statistics import CLOCK_SOURCE
+from fedspectra.detection.stream_statistics import (
+    CLOCK_SOURCE,
+    DORMANT_PAIRS,
+    INTERNAL_PAIRS,
+    NEW_PAIRS,
+)
 from fedspectra.detection.trust import compute_trust
 from fedspectra.protocol.base import ClientId
 from fedspectra.protocol.evidence import STREAM_SOURCE, FeedStatus, Interval
@@ -229,4 +234,8 @@ def _compute_common_modes(state: DetectorState) -> dict[str, float]:
             error = PARAMETERS.common_mode_error / math.sqrt(len(values))
             excess = max(median_low(values) - error - PARAMETERS.min_common_mode, 0.0)
             shares[name] = min(excess / PARAMETERS.common_mode_width, 1.0)
+    # An event that brings new pairs brings new internal ones too, which few banks can show.
+    if NEW_PAIRS.name in shares:
+        for name in (DORMANT_PAIRS.name, INTERNAL_PAIRS.name):
+            shares[name] = max(shares.get(name, 0.0), shares[NEW_PAIRS.name])
     return shares

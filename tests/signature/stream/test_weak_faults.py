@@ -114,3 +114,32 @@ def test_monday_after_a_history_of_three_days_has_no_unknown_pairs():
     rows = rows.with_columns(dst=pl.when(is_business).then(supplier).otherwise("dst"))
     feed = replace(feed, transfers=rows, start_time=feed.start_time - days + 43_200)
     assert not report_feed(feed).incidents
+
+
+def test_single_missing_ids_of_an_exact_counter_are_flagged_within_six():
+    settings = {"rows_per_slot": 7, "step_count": 36}
+    rows = create_feed(**settings).transfers.with_columns(transfer_id=ROW_NUMBER)
+    lost_ids = rows.filter(STEP >= 6)["transfer_id"][: 6 * 14 : 14]
+    run = replay_rows(rows.filter(~pl.col("transfer_id").is_in(lost_ids.implode())), **settings)
+    assert list_evidence(run) == ["id_gaps"]
+
+
+def test_sparse_rows_after_a_batch_at_a_small_bank_are_no_time_gap():
+    settings = {"rows_per_slot": 2, "step_count": 48, "history_days": 7}
+    rows, others = create_feed(**settings).transfers, create_feed(3).transfers
+    batch = others.filter(step=10).head(45).with_columns(timestamp=HISTORY_END + 2700 + ROW_NUMBER)
+    pairs = others.filter(STEP.is_between(11, 14)).group_by(STEP, maintain_order=True).head(2)
+    pairs = pairs.with_columns(timestamp=HISTORY_END + 300 * STEP - 8 + ROW_NUMBER % 2 * 4)
+    rows = pl.concat([rows.filter(~STEP.is_between(10, 14)), batch, pairs], how="diagonal_relaxed")
+    assert not replay_rows(rows, **settings).incidents
+
+
+def test_new_pairs_at_the_end_of_the_history_need_confirmation_by_live_rows():
+    rows, time = create_feed().transfers, pl.col("timestamp")
+
+    def change_payees(end_time):
+        is_changed = time.is_between(HISTORY_END - 5400, end_time)
+        return rows.with_columns(pl.when(is_changed).then(pl.col("dst") ^ 7).otherwise("dst"))
+
+    assert not replay_rows(change_payees(HISTORY_END - 1800)).incidents
+    assert replay_rows(change_payees(HISTORY_END + 7200)).flags[2]

@@ -17,6 +17,7 @@ from fedspectra.signature.feed.gaps import MAX_SHORT_GAP, RowActivity
 from fedspectra.signature.feed.schedule import NO_OBSERVATION, FeedObservation
 from fedspectra.signature.stream.arrivals import Arrivals, Batch
 from fedspectra.signature.stream.baseline import MIN_HISTORY_SLOT_COUNT, find_healthy_slots
+from fedspectra.signature.stream.measures import STATISTICS
 from fedspectra.signature.stream.reader import History, ReadPlan, RowReader, UnscoredRows
 from fedspectra.signature.stream.report import (
     create_empty_interval,
@@ -84,10 +85,11 @@ class StreamMonitor:
             summaries[-WARM_UP_SLOT_COUNT:], state.stratum_means
         )
         edges = history.rows.slots.edges[-WARM_UP_SLOT_COUNT - 1 :]
-        incident = get_open_incident(incidents)
-        intervals = create_intervals(
-            edges, deviations, 1.0, 1, incident.evidence if incident else ()
-        )
+        alarms = incident.evidence if (incident := get_open_incident(incidents)) else {}
+        # No round has shown whether other banks had the same event, and dates hide a surge.
+        is_unconfirmed = [each.has_common_mode and each.name not in alarms for each in STATISTICS]
+        deviations.values[:, is_unconfirmed] = np.nan
+        intervals = create_intervals(edges, deviations, 1.0, 1, alarms)
         if earlier:
             state.continue_feed(earlier)
         monitor = cls(state, reader)

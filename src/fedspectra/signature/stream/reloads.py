@@ -73,7 +73,9 @@ def find_reload(
     earlier_rows = _select_timed_rows(draw_sample(previous, 0, previous.row_count, stride))
     assert earlier_rows.timestamp is not None
     earlier_keys = _hash_rows(previous, earlier_rows)
-    times = rows.timestamp[np.isin(_hash_rows(snapshot, rows), earlier_keys)]
+    keys, sorted_keys = _hash_rows(snapshot, rows), np.sort(earlier_keys)
+    # For 600,000 keys, `np.isin` takes 80 times as long.
+    times = rows.timestamp[sorted_keys.searchsorted(keys, "right") > sorted_keys.searchsorted(keys)]
     if len(times) < max(min_count, np.count_nonzero(rows.timestamp <= times.max(initial=0)) / 2):
         return None
     earlier_keys = earlier_keys[earlier_rows.timestamp <= times.max()]

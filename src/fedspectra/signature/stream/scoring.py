@@ -153,7 +153,8 @@ def score_batch(
     # Late rows explain neither a deficit that the last slot had, nor one with an older onset.
     is_deficit = values >= _DEFICIT_DEVIATIONS
     if forecast := features.traffic.forecast:
-        is_empty = (rows.routine_counts == 0) & (forecast.expected_counts >= _MIN_AWAITED_ROW_COUNT)
+        is_empty = rows.routine_counts <= PARAMETERS.empty_share * forecast.expected_counts
+        is_empty &= forecast.expected_counts >= _MIN_AWAITED_ROW_COUNT
         is_deficit |= is_empty[:, None] & _SHOWS_VOLUME
     is_recent = is_deficit & (deviations.ages < LATE_SECONDS / SLOT_SECONDS)
     is_recent[:, state.lasting_deficits] = False

@@ -134,7 +134,7 @@ class DailyCycle(msgspec.Struct, tag=True):
             lowest_counts=lowest,
             is_opening=self._is_opening(day_slots),
             is_near_closed=lowest < base_counts,
-            is_steady=(counts >= self.row_counts.mean() / 4) & (lowest >= counts / 2),
+            is_steady=(counts >= self.row_counts.mean() / 2) & (lowest >= counts / 2),
             pauses=np.maximum(PARAMETERS.pause_margin * self.pauses[day_slots], skipped_counts),
             pause_row_count=self.pause_row_count,
         )

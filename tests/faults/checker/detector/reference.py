@@ -110,7 +110,8 @@ class Reference:
             if test.routine_size:
                 size = size * [window.delivery in ("exports", "append") for window in windows]
             if "difference" in test.marks:
-                size = size * [window.previous_kind in (None, test.kind) for window in windows]
+                kinds = [window.previous_kind or window.corrected_kind for window in windows]
+                size = size * [kind in (None, test.kind) for kind in kinds]
             sizes[index] = size
         fixed = np.zeros(len(windows))
         for test, size, threshold in zip(TESTS, sizes, thresholds, strict=True):

@@ -187,6 +187,8 @@ def _compute_common_modes(parent: list[Bank]) -> dict[str, float]:
         if len(values) >= 3:
             excess = statistics.median_low(values) - 0.5 / len(values) ** 0.5 - 0.1
             modes[name] = clip_value(excess / 0.4, 0, 1)
+    for name in ("dormant_pairs", "internal_pairs"):
+        modes[name] = max(modes.get(name, 0), modes.get("new_pairs", 0))
     return modes
 
 
@@ -241,20 +243,26 @@ def _assess_windows(banks: list[Bank], manifest: dict, reference: Reference, fac
 
     version, entries = manifest["version"], manifest["contributors"]
     changed = [
-        (bank.window, entry)
+        (bank, entry)
         for bank, entry in zip(banks, entries, strict=True)
         if "accounts" in entry["scores"] and entry["snapshot_id"] != bank.window.snapshot_id
     ]
     archived = [
-        window for window, _ in changed if window.latest and window.delivery not in APPENDING
+        b.window for b, _ in changed if b.window.latest and b.window.delivery not in APPENDING
     ]
     for window, results in zip(archived, test_windows(archived), strict=True):
         window.archive_latest(*results, reference.shift)
-    for window, entry in changed:
+    for bank, entry in changed:
+        window, feed, last = bank.window, entry.get("feed"), [None, *bank.incidents][-1]
+        window.corrected_kind = None
+        if last and last.kind in ("duplicate", "phantom", "drop"):
+            is_in_window = feed and (last.ended_at or 0) > feed["window_start"]
+            if bank.is_flagged or (is_in_window and window.delivery in APPENDING):
+                window.corrected_kind = last.kind
         window.record_entry(entry, version)
     for bank, entry in zip(banks, entries, strict=True):
         if "accounts" in entry["scores"]:
-            bank.window.latest = entry["scores"]
+            bank.window.replace_latest(entry)
     if not reference.is_streaming:
         for bank, entry in zip(banks, entries, strict=True):
             bank.window.confirm_export(entry["snapshot"], version)

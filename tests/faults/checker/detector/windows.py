@@ -25,6 +25,7 @@ class Window:
     previous_arrival: int = 0
     kind: str | None = None
     previous_kind: str | None = None
+    corrected_kind: str | None = None
     first_snapshot: int = 0
     is_accepted: bool = False
     is_superseded: bool = False
@@ -59,15 +60,22 @@ class Window:
         else:
             is_export = (old and self.delivery not in APPENDING) or "identical_rows" not in scores
             self.delivery = "exports" if is_export else "unknown"
-        has_volumes = "relative_volume" in scores.keys() & old.keys()
-        if has_volumes and scores.get("volume_origin") != old.get("volume_origin"):
-            for each in self.history:
-                if "relative_volume" in each:
-                    each["relative_volume"] += scores["relative_volume"] - old["relative_volume"]
-        self.latest, self.snapshot_id = scores, entry["snapshot_id"]
+        self.replace_latest(entry)
         self.previous_arrival, self.arrival = self.arrival, version
         if self.previous_kind is None:
             self.first_snapshot = entry["snapshot"]
+
+    def replace_latest(self, entry: dict) -> None:
+        scores, old = entry["scores"], self.latest
+        has_volumes = "relative_volume" in scores.keys() & old.keys()
+        has_new_origin = has_volumes and scores.get("volume_origin") != old.get("volume_origin")
+        for each in self.history * has_new_origin:
+            if "relative_volume" in each:
+                each["relative_volume"] += scores["relative_volume"] - old["relative_volume"]
+        names = {"lost_rows", "late_rows", "pair_retention", "pair_persistence"}
+        if (has_new_origin or entry["snapshot_id"] == self.snapshot_id) and not names & {*scores}:
+            scores = scores | {name: old[name] for name in names & {*old}}
+        self.latest, self.snapshot_id = scores, entry["snapshot_id"]
 
     def confirm_export(self, snapshot: int, version: int) -> None:
         if (

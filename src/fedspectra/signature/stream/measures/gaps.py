@@ -91,8 +91,10 @@ class IdGaps(Measure):
         max_gaps = np.maximum(self.max_gap, PARAMETERS.max_id_gap_share * self.mean_gap * counts)
         gap_sums = np.bincount(slot_indices, gaps.clip(max=max_gaps[slot_indices]), len(counts))
         missing_counts = gap_sums / self.mean_gap - counts - filled_counts
-        # Ids go missing in runs, such as those of one rejected file.
-        variance = counts * self.gap_variance / self.mean_gap**2 + np.maximum(missing_counts, 0) / 2
+        variance = counts * self.gap_variance / self.mean_gap**2
+        # Ids go missing in runs, such as those of one rejected file, so one run is little evidence.
+        run_counts = np.bincount(slot_indices, gaps > self.mean_gap, len(counts))
+        variance += np.maximum(missing_counts - run_counts * (self.gap_variance == 0), 0) / 2
         variance += (PARAMETERS.batch_id_error * np.maximum(counts - self.batch_row_count, 0)) ** 2
         # Routinely late rows leave gaps for hours, and those of a batch do so all at once.
         late_share = self.filled_count / (self.measured_count + 1)
@@ -246,7 +248,9 @@ class TimeGaps(Measure):
         is_distinct[1:] = seconds[1:] > np.maximum.accumulate(seconds)[:-1]
         seconds = seconds[is_distinct]
         offsets = slot_indices[is_distinct].searchsorted(np.arange(rows.slots.count + 1))
-        ratios, exposures, variances = _find_time_gaps(seconds, offsets)
+        # A batch at a small bank is dense for seconds, and predicts no row after its end.
+        max_hazards = PARAMETERS.max_gap_rate_multiple * slots.traffic.usual_counts / SLOT_SECONDS
+        ratios, exposures, variances = _find_time_gaps(seconds, offsets, max_hazards)
         starts = offsets[:-1][(ratios >= _CLEAR_GAP_RATIO) & (not is_alarmed)]
         new_gaps = ((float(seconds[start - 1]), float(seconds[start])) for start in starts)
         self.gaps = (*self.gaps, *new_gaps)[-_RECORDED_GAP_COUNT:]
@@ -287,10 +291,13 @@ def _weigh_gaps(
 
 @compile_kernel
 def _find_time_gaps(
-    seconds: Float64Array, offsets: NDArray[np.intp]
+    seconds: Float64Array, offsets: NDArray[np.intp], max_hazards: Float64Array
 ) -> tuple[Float64Array, Float64Array, Float64Array]:
     """Return, per slot, the log likelihood ratio of a gap since the previous slot's last second,
-    that of a gap as long as a slot, and the variance that turns the first into a deviation."""
+    that of a gap as long as a slot, and the variance that turns the first into a deviation.
+
+    The rows per second are those around the gap, and at most the slot's one of `max_hazards`.
+    """
     ratios, exposures = np.zeros(len(offsets) - 1), np.zeros(len(offsets) - 1)
     variances = np.zeros(len(offsets) - 1)
     for slot in range(len(ratios)):
@@ -302,7 +309,7 @@ def _find_time_gaps(
             _CONTEXT_COUNT / (last - seconds[start - 1 - _CONTEXT_COUNT] + 2),
             count / (seconds[stop - 1] - seconds[stop - 1 - count] + 2),
         )
-        hazard = -math.log1p(-occupancy)
+        hazard = min(-math.log1p(-occupancy), max_hazards[slot])
         for rank in range((stop - start) // 2):
             empty_seconds = seconds[start + rank] - last - 1 - rank
             ratios[slot] = max(
@@ -313,6 +320,7 @@ def _find_time_gaps(
             occupancy = min(
                 _CONTEXT_COUNT / (seconds[index - 1] - seconds[index - 1 - _CONTEXT_COUNT] + 2),
                 (after - 1) / (seconds[index + after] - seconds[index] + 2),
+                max_hazards[slot],
             )
             ratio = (
                 occupancy * (seconds[index] - seconds[index - 1] - 1) - PARAMETERS.inner_gap_penalty
