@@ -28,7 +28,8 @@ _MAX_SERIES_COUNT, _MAX_PAUSE_COUNT = 8, 4
 _MAX_JITTER = 900
 _MIN_DELIVERY_COUNT, _MIN_ROW_COUNT = 3, 5
 """What a series needs since the last live delivery to replace the live one."""
-_MIN_SPARSE_DELIVERY_COUNT = 8
+_MIN_ABSENT_ROW_COUNT = 10
+"""The live rows that those deliveries must lack."""
 _SAMPLE_COUNT = 5
 _MAX_UNMATCHED_COUNT = 12
 """After more deliveries without a steady offset, the next one has not followed a jump."""
@@ -135,7 +136,7 @@ class OffsetTracker(msgspec.Struct, kw_only=True):
                 each.samples, each.row_count = each.samples[-1:], 0
             return
         # A few deliveries of a small bank can lack live rows by chance.
-        if self.live and activity.is_small and self.unmatched_count < _MIN_SPARSE_DELIVERY_COUNT:
+        if self.live and self.unmatched_count * usual_count < _MIN_ABSENT_ROW_COUNT:
             return
         if steady := [each for each in self.others if _is_steady(each, self.live)]:
             self._replace_live(max(steady, key=lambda each: each.row_count), schedule)
