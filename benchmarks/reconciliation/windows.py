@@ -1,17 +1,19 @@
 """Full windows of `fedspectra generate` with bank columns, with and without reconciliation."""
 
 from collections import Counter
+from collections.abc import Iterator
 
 from msgspec.structs import replace
 
 from benchmarks.matching.network import MatchingNetwork
+from fedspectra.detection.offline import create_empty_contribution
 from fedspectra.graph.build import build_graph
 from fedspectra.graph.version import Graph
 from fedspectra.protocol.manifest import Contribution
-from fedspectra.protocol.model import ModelSpec, ValidationMetrics
+from fedspectra.protocol.model import ModelSpec
 from fedspectra.protocol.policy import Policy
 from fedspectra.reconciliation.timeline import build_timeline
-from fedspectra.signature import compute_signature
+from fedspectra.signature.compute import VolumeOrigin, compute_signature
 from fedspectra.simulation.fault_schedule import FaultSettings
 from fedspectra.simulation.generation import generate_consortium
 from fedspectra.simulation.generation.settings import OPTIONAL_COLUMNS, GenerationSettings
@@ -36,8 +38,8 @@ def count_window_outcomes(seed: int, messiness: float, bank_count: int) -> Count
     networks = {False: MatchingNetwork((), None), True: MatchingNetwork(ids, None)}
     states, entries = dict.fromkeys(networks, create_initial_state()), {False: {}, True: {}}
     outcomes = Counter()
-    for index in range(settings.snapshot_count):
-        reports, graphs = zip(*(_report_snapshot(bank, index) for bank in banks), strict=True)
+    for index, exports in enumerate(zip(*map(_iter_exports, banks), strict=True)):
+        reports, graphs = zip(*exports, strict=True)
         graphs = dict(zip(ids, graphs, strict=True))
         timelines = {name: build_timeline(graph) for name, graph in graphs.items()}
         for key, network in networks.items():
@@ -53,21 +55,19 @@ def count_window_outcomes(seed: int, messiness: float, bank_count: int) -> Count
     return outcomes
 
 
-def _report_snapshot(bank, index: int) -> tuple[Contribution, Graph]:
-    graph = build_graph(bank.snapshots[index].accounts, bank.snapshots[index].transfers)
-    graph.snapshot = index + 1
-    contribution = Contribution(
-        client_id=bank.bank_id,
-        update_id="",
-        update_digest="",
-        base_version=index * ROUNDS_PER_SNAPSHOT,
-        graph_version=str(index),
-        account_count=graph.account_count,
-        snapshot=index + 1,
-        snapshot_id=str(index),
-        scores=compute_signature(graph),
-        repaired_scores=None,
-        update_norm=1.0,
-        validation=ValidationMetrics(),
-    )
-    return contribution, graph
+def _iter_exports(bank) -> Iterator[tuple[Contribution, Graph]]:
+    """Yield each export's contribution and graph. As in a client, its signature has the change of
+    volume and the comparison with the previous export."""
+    previous = None
+    for index, snapshot in enumerate(bank.snapshots):
+        graph = build_graph(snapshot.accounts, snapshot.transfers, previous)
+        scores = compute_signature(graph, previous, volume_origin=VolumeOrigin(0.0, 0))
+        contribution = replace(
+            create_empty_contribution(bank.bank_id, graph.account_count, index),
+            base_version=index * ROUNDS_PER_SNAPSHOT,
+            graph_version=str(index),
+            snapshot_id=str(index),
+            scores=scores,
+        )
+        yield contribution, graph
+        previous = graph
