@@ -5,7 +5,7 @@ import numpy as np
 import pytest
 
 from fedspectra.detection.reconciliation.diagnosis import describe_disagreement
-from fedspectra.reconciliation.series import CREDIT, DEBIT
+from fedspectra.reconciliation.series import CREDIT, DEBIT, IRREGULAR, MARKS
 from tests.support.reconciliation import FIRST_SLOT, START, Network, Rounds
 
 
@@ -190,6 +190,22 @@ def test_lost_partition_is_blamed_on_the_side_that_has_no_rows():
     incidents = Rounds(network).run_steps().incidents
     assert [*incidents] == ["b02", "b03", "b04"]
     assert all("missing_counterparties" in each.evidence for (each,) in incidents.values())
+
+
+def test_posting_with_the_rows_of_only_some_references_is_marked():
+    network = Network((1,) * 5, step_count=14)
+    network.counts[START + 8 : START + 12, 1, CREDIT, 2:4] *= 10
+    mirror = Rounds(network).run_steps().reconcilers["b02"]._references["b01"].mirror
+    assert (mirror.slots.values[MARKS, -5:-1] & IRREGULAR[CREDIT]).all()
+
+
+def test_change_in_the_mix_of_rails_is_no_excess():
+    """The bank's customers send more batch payments, and those of the others fewer."""
+    network = Network((1,) * 6, step_count=40, batch_share=0.4, row_count=3000)
+    network.scale_rows(1, 1.3, 8, direction=DEBIT)
+    rows = network.counts[START + 8 :, :, DEBIT, 1]
+    rows[:] = network.rng.binomial(rows, 0.9)
+    assert Rounds(network).run_steps().incidents == {}
 
 
 def test_one_late_part_is_no_incident():

@@ -82,6 +82,38 @@ def test_acceptance_covers_only_its_own_sign(monkeypatch, name, is_flagged):
     assert list_open_evidence(rounds) == ({"b01": {"missing_daily_rows"}} if is_flagged else {})
 
 
+def test_extra_rows_do_not_outlast_an_incident_of_copies(monkeypatch):
+    add_stream_fault(monkeypatch, "repeated_ids", range(10, 40))
+    network = Network((1,) * 5, step_count=60, batch_share=0.4, row_count=40)
+    network.scale_rows(1, 1.2, 9, 39)
+    (incident,) = Rounds(network).run_steps().incidents["b01"]
+    assert incident.kind == "duplicate" and incident.closed_version == 41
+
+
+@pytest.mark.parametrize("row_count", [30, 100])
+@pytest.mark.parametrize(("factor", "opposite"), [(0.7, "extra_rows"), (1.3, "missing_rows")])
+def test_recurring_fault_in_the_history_is_no_baseline(factor, opposite, row_count):
+    network = Network((1,) * 4, step_count=40, row_count=row_count)
+    for step in range(-START, -24, 24):
+        network.scale_rows(1, factor, step, step + 8)
+    rounds = Rounds(network)
+    for step in range(network.step_count):
+        sent = {name: network.create_counts(bank, step) for bank, name in enumerate(network.ids)}
+        sent["b01"].days.is_known[:] = False  # Its days would show the fault.
+        rounds.run_round(sent)
+        for each in rounds.entries["b01"].evidence.values():
+            assert each.intervals[0].scores.get(opposite, Score(0)).deviation < 3
+
+
+def test_day_before_the_counted_one_is_no_evidence():
+    network = DailyNetwork(1)
+    rounds = Rounds(network).run_steps([0, 0, MIDNIGHT, MIDNIGHT])
+    cursor = rounds.state.banks["b01"].cursors["daily_reconciliation"]
+    rounds.restart_banks()
+    for _ in range(3):
+        assert rounds.run_steps([12]).state.banks["b01"].cursors["daily_reconciliation"] == cursor
+
+
 def test_daily_incident_ends_with_its_first_healthy_day():
     network = DailyNetwork(3)
     network.counts[:, :, CREDIT] = network.counts[:, :, DEBIT].swapaxes(1, 2)
@@ -106,14 +138,10 @@ def test_day_that_a_bank_completes_too_early_is_counted_again():
     assert Rounds(network).run_steps(range(0, network.step_count, 12)).incidents == {}
 
 
-@pytest.mark.parametrize(
-    "first_late_step",
-    [-36, pytest.param(8, marks=pytest.mark.xfail(reason="no late row was seen yet", strict=True))],
-)
-def test_credits_that_arrive_hours_after_their_timestamps_open_no_incident(first_late_step):
+def test_credits_that_arrive_hours_after_their_timestamps_open_no_incident():
     network = Network((1,) * 6, step_count=100)
     true_counts, rounds = network.counts.copy(), Rounds(network)
-    network.scale_rows(1, 0.6, first_late_step, direction=CREDIT)
+    network.scale_rows(1, 0.6, -36, direction=CREDIT)
     rounds.run_steps([0])
     for step in range(1, 100):
         if step % 36 == 1:  # A batch of credits has the times at which their payers sent them.

@@ -17,6 +17,7 @@ from fedspectra.reconciliation.comparison import (
     scale_pairs,
 )
 from fedspectra.reconciliation.pairs import Pairs
+from fedspectra.reconciliation.series import HOUR_SLOTS
 
 PRIOR_ROW_COUNT = 50.0
 """A pair with this many rows is halfway between its own values and those of the whole bank."""
@@ -25,6 +26,8 @@ MAX_RATIO = 4.0
 """One slot's ratio counts up to this multiple of the pair's usual one."""
 BLOCK_SLOTS = 6
 ROUTINE_QUANTILE = 0.95
+TYPICAL_DRIFT = 0.04
+"""Hours with a smaller standard error have about equal weights in `Baseline.drifts`."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -39,6 +42,8 @@ class Baseline:
     """About the share of a slot's rows that only one side books in that slot."""
     dispersions: FloatArray
     """Of the bank's average pair."""
+    drifts: FloatArray
+    """The standard deviation of an hour's effect beyond chance, as from the mix of rails."""
     routine_deficits: FloatArray
     routine_scatters: FloatArray
     """The deficit and the scatter that half hours of the history reached repeatedly."""
@@ -75,6 +80,9 @@ def fit_baseline(pairs: Pairs, is_posting: BoolArray) -> Baseline | None:
         learned_sizes=learned_sizes,
         mismatches=mismatches,
         dispersions=mismatches + (model.timings * shares).sum(axis=(0, 2)).clip(MIN_DISPERSION),
+        drifts=_measure_drifts(
+            result.effects - effects[:, None], np.where(is_posting, np.inf, result.variances)
+        ),
         routine_deficits=np.quantile(deficits - 2.5 * errors - 0.02, ROUTINE_QUANTILE, 1).clip(0),
         routine_scatters=np.quantile(scatters - 1.5 * scatter_errors, ROUTINE_QUANTILE, 1).clip(0),
     )
@@ -112,8 +120,18 @@ def _fit_model(pairs: Pairs, weights: FloatArray) -> tuple[PairModel, FloatArray
     return model, np.minimum(own_sums, mirror_sums).sum(axis=(0, 2))
 
 
-def _average_blocks(values: FloatArray, variances: FloatArray) -> tuple[FloatArray, FloatArray]:
-    """Return the mean of each `BLOCK_SLOTS` of `values` [direction, slot], and its error."""
-    starts = np.arange(0, values.shape[1], BLOCK_SLOTS)
+def _measure_drifts(effects: FloatArray, variances: FloatArray) -> FloatArray:
+    """Return `Baseline.drifts` of `effects` [direction, slot]. An hour counts up to 3 errors."""
+    means, errors = _average_blocks(effects, variances, HOUR_SLOTS)
+    totals = errors**2 + TYPICAL_DRIFT**2
+    excesses = np.minimum(means**2, 9 * totals) - errors**2
+    return np.asarray(np.sqrt(np.average(excesses, axis=1, weights=totals**-2.0).clip(0)))
+
+
+def _average_blocks(
+    values: FloatArray, variances: FloatArray, length: int = BLOCK_SLOTS
+) -> tuple[FloatArray, FloatArray]:
+    """Return the mean of each `length` of `values` [direction, slot], and its error."""
+    starts = np.arange(0, values.shape[1], length)
     precisions = np.add.reduceat(1 / variances, starts, axis=1) + 1e-6
     return np.add.reduceat(values / variances, starts, axis=1) / precisions, precisions**-0.5

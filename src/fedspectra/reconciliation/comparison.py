@@ -124,6 +124,12 @@ def compare_pairs(
     )
 
 
+def compute_total_effects(pairs: Pairs, scaled: ScaledPairs) -> FloatArray:
+    """Return the effects [direction, slot] of the sums over all references that are not flagged."""
+    differences, sizes = ((pairs.priors * each).sum(axis=0) for each in scaled[:2])
+    return np.asarray(differences / (sizes + 1))
+
+
 def compute_weighted_median(values: FloatArray, weights: FloatArray) -> FloatArray:
     """Return the median along the first axis."""
     order = values.argsort(axis=0)

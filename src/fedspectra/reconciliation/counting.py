@@ -50,6 +50,8 @@ class Counts:
     """The share of the last slot that lies before the bank's latest row."""
     recount_serial: int = 0
     """Changes whenever the rows were counted again, and not only appended ones added."""
+    is_filtered: bool = False
+    """Whether `LateRowFilter` has removed the late rows from `slots`."""
 
 
 class RowCounter:

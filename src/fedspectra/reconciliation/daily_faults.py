@@ -31,7 +31,7 @@ MIN_PAIR_COUNT, MIN_PAIR_SIZE = 5, 30
 SILENT_PAIR_COUNT = 2.5
 IN_FLIGHT_ERROR = 0.5
 MAX_FLIGHT_DAYS = 4
-LOST_DIRECTION_EFFECT = -1.7
+LOST_DIRECTION_EFFECT = -1.85
 """No holiday holds back this much of one direction."""
 
 
@@ -134,7 +134,9 @@ def find_fault(daily: DailySums, norm: DailyNorm) -> DailyFault:
         np.eye(2, dtype=np.float32), np.abs(effects) / (2 * limit + 2 * margins), strict=True
     ):
         candidates.append((level, np.multiply(effects, mask), day_count))
-    latest = remove_accepted(daily.compute_effects(1)) * (daily.sizes[0] > MIN_ROW_COUNT)
+    # A bank that was down all day has no debits on either side, and books its credits later.
+    is_active = (daily.sizes[0] > MIN_ROW_COUNT) & (daily.sizes[0, ::-1] > MIN_ROW_COUNT / 5)
+    latest = remove_accepted(daily.compute_effects(1)) * is_active
     candidates.append((latest.min() / LOST_DIRECTION_EFFECT, latest * (latest < -1), 1))
     if day_count >= MIN_CHANGE_DAYS and norm.normal_effects is not None:
         change = abs(get_shared_effect(np.append(effects, effects - norm.normal_effects)))

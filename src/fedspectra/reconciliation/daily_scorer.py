@@ -33,6 +33,8 @@ class DailyMemory(msgspec.Struct, frozen=True, kw_only=True):
     accepted_version: int | None = None
     accepted_day: int = NEVER
     """The first day that was not complete at the acceptance."""
+    late_shares: tuple[float, float] = (0.0, 0.0)
+    """Those of `LateRowFilter`."""
 
 
 def judge_days(
@@ -66,6 +68,7 @@ def judge_days(
             accepted_version=accepted.closed_version,
             accepted_day=accepted_day,
             learned_day=last_day,
+            late_shares=memory.late_shares,
         )
     if 0 <= last_day - memory.accepted_day < ACCEPTANCE_DAY_COUNT:
         # Only now is there a whole day of the change that an operator accepted.

@@ -73,8 +73,17 @@ def create_daily_interval(
     # Late or corrected rows of either side can change the result of the same days.
     result = "healthy" if fault.level <= CLOSING_LEVEL else f"{effect > 0:d}{fault.level >= 1:d}"
     token = f"{0 if is_stream else snapshot}:{fault.last_day}:{result}"
-    if cursor and cursor.token == token:
-        return None
+    if cursor:
+        # A standby's first mirrors can end before the day that the other client has reported.
+        prefix, _, rest = cursor.token.partition(":")
+        counted_day = rest.partition(":")[0]
+        is_older = (
+            token.startswith(f"{prefix}:")
+            and counted_day.isdigit()
+            and int(counted_day) > fault.last_day
+        )
+        if is_older or cursor.token == token:
+            return None
     # A healthy interval gives the end of a fault, and only its latest day is known to follow that.
     start_day = fault.first_day if fault.level > CLOSING_LEVEL else fault.last_day
     # Without an end time, a corrected export of the same days counts too.

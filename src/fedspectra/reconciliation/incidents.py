@@ -25,6 +25,10 @@ class IncidentSummary(NamedTuple):
     open_signs: Signs
     open_slot: int | None
     """The onset of the open incident, if it has one."""
+    copy_rate: float
+    """The rate of the open incident, if it is a `duplicate`."""
+    closed_slot: int
+    """The slots before this one belong to incidents that have recovered, or precede them."""
     faulty_slots: tuple[range, ...]
     explained_days: tuple[int, int]
     """By sign: the last day whose difference has had an incident of its own."""
@@ -44,6 +48,7 @@ def summarize_incidents(incidents: Sequence[Incident], has_slots: bool) -> Incid
     """
     open_signs = accepted_signs = False, False
     open_slot, accepted, faulty_slots, explained_days = None, None, [], [NEVER, NEVER]
+    copy_rate, closed_slot = 0.0, NEVER
     for incident in incidents:
         kinds = {STATISTICS[name].kind for name in incident.evidence if name in STATISTICS}
         kinds.add(incident.kind)
@@ -58,6 +63,7 @@ def summarize_incidents(incidents: Sequence[Incident], has_slots: bool) -> Incid
         first = None if incident.started_at is None else incident.started_at // SLOT_SECONDS
         if incident.is_open:
             open_signs, open_slot = signs, first
+            copy_rate = incident.rate * (incident.kind == "duplicate")
         if incident.is_accepted:
             accepted, accepted_signs = incident, signs
         elif first is not None and ended_at is not None and kinds != {"stale"}:
@@ -65,6 +71,8 @@ def summarize_incidents(incidents: Sequence[Incident], has_slots: bool) -> Incid
             is_continued = incident.is_revoked and incident is incidents[-1]
             stop = ended_at // SLOT_SECONDS + (288 if is_continued else 1)
             faulty_slots.append(range(first - _ONSET_ERROR_SLOTS, stop))
+            if not (incident.is_open or incident.is_revoked):
+                closed_slot = ended_at // SLOT_SECONDS
         # A fault that outlasts a revocation must open an incident again.
         if ended_at is not None and (incident.is_accepted or not incident.is_revoked):
             last_day = ended_at // DAY_SECONDS + incident.is_accepted
@@ -73,6 +81,8 @@ def summarize_incidents(incidents: Sequence[Incident], has_slots: bool) -> Incid
     return IncidentSummary(
         open_signs,
         open_slot,
+        copy_rate,
+        closed_slot,
         tuple(faulty_slots),
         (explained_days[0], explained_days[1]),
         accepted,

@@ -21,8 +21,6 @@ BURST_DEVIATION = 2.5
 """A slot has a batch posting if its rows exceed `BURST_FACTOR` times the median of the hour before
 by this many standard deviations."""
 REPEAT_FACTOR = 1.25
-LATE_SLOT_COUNT = 6
-LATE_DECAY = 0.999
 POSTING_EFFECT = 0.3
 """A bank with a larger, significant excess counts as posting a batch too."""
 MIN_MARKED_ERROR = 0.015
@@ -37,16 +35,6 @@ class SlotMarker:
         self._end, self._recount_serial, self._is_known = 0, -1, np.zeros(SLOT_COUNT, np.bool_)
         self._totals: FloatArray = np.zeros(SLOT_COUNT)
         self._repeated_slots: set[int] = set()
-        self._volumes: FloatArray = np.zeros((2, SLOT_COUNT))
-        self._late_rows, self._added_rows = np.zeros((2, 2))
-
-    @property
-    def late_shares(self) -> FloatArray:
-        """By direction: the share of the appended rows whose slots had long been complete.
-
-        A bank that records the payer's time gets its batch credits hours after their timestamps.
-        """
-        return np.asarray(self._late_rows / (self._added_rows + 1))
 
     def mark_slots(
         self, counts: Counts, faulty_slots: Sequence[range]
@@ -58,7 +46,6 @@ class SlotMarker:
         assert counts.slots is not None
         slots = np.arange(counts.slots.end - SLOT_COUNT, counts.slots.end)
         volumes = counts.slots.values[:, :2].sum(axis=0, dtype=np.float32)
-        self._record_late_rows(counts, volumes.copy())
         self._record_repeated_slots(counts, volumes.sum(axis=0))
         volumes[:, -1] /= counts.elapsed_share
         is_known = counts.slots.is_known
@@ -67,19 +54,6 @@ class SlotMarker:
         is_unknown = ~is_known | select_slots(slots, faulty_slots)
         marks = IRREGULAR @ find_bursts(volumes) + UNKNOWN * is_unknown
         return np.asarray(marks[None], np.int32), is_known
-
-    def _record_late_rows(self, counts: Counts, volumes: FloatArray) -> None:
-        assert counts.slots is not None
-        advance = counts.slots.end - self._end
-        is_appended = counts.recount_serial == self._recount_serial
-        if is_appended and abs(advance) < SLOT_COUNT // 2:
-            first, stop = max(-advance, 0), SLOT_COUNT - max(advance, 0)
-            growth = volumes[:, first:stop] - self._volumes[:, first + advance : stop + advance]
-            decay = LATE_DECAY ** max(advance, 0)
-            late_rows = growth[:, :-LATE_SLOT_COUNT].clip(0).sum(axis=1)
-            self._late_rows = decay * self._late_rows + late_rows
-            self._added_rows = decay * self._added_rows + late_rows + volumes[:, stop:].sum(axis=1)
-        self._volumes = volumes
 
     def _record_repeated_slots(self, counts: Counts, totals: FloatArray) -> None:
         """Record the complete slots that a delivery without a new slot has filled again.
@@ -100,12 +74,18 @@ class SlotMarker:
         self._is_known[-1] &= counts.elapsed_share == 1
 
 
-def mark_effects(effects: FloatArray, variances: FloatArray) -> Int32Array:
-    """Return the `MARKS` of the slots with the bank's `effects` [direction, slot]."""
+def mark_effects(
+    effects: FloatArray, variances: FloatArray, total_effects: FloatArray, is_late: BoolArray
+) -> Int32Array:
+    """Return the `MARKS` of the slots with the bank's `effects` [direction, slot].
+
+    `total_effects` discount no reference, because a posting may have the rows of only some.
+    A direction that `is_late` is incomplete in every new slot.
+    """
     errors = np.sqrt(variances + MIN_MARKED_ERROR**2)
     is_posting = effects > np.maximum(POSTING_EFFECT, BURST_DEVIATION * errors)
-    is_deviant = np.abs(effects) > BURST_DEVIATION * errors
-    is_agreeing = effects + errors < POSTING_EFFECT
+    is_deviant = (np.abs(effects) > BURST_DEVIATION * errors) | is_late[:, None]
+    is_agreeing = np.maximum(effects, total_effects) + errors < POSTING_EFFECT
     marks = IRREGULAR @ is_posting + DEVIANT @ is_deviant + _AGREEING @ is_agreeing
     return np.asarray(marks, np.int32)[None]
 

@@ -4,6 +4,7 @@ from collections.abc import Container, Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
 from fedspectra.detection.reconciliation.statistics import (
     DAILY_SOURCE,
@@ -21,9 +22,9 @@ from fedspectra.protocol.evidence import (
 )
 from fedspectra.protocol.incident import Incident
 from fedspectra.protocol.manifest import Contributor
+from fedspectra.reconciliation.backlog import Backlog, update_backlog
 from fedspectra.reconciliation.counting import Counts
 from fedspectra.reconciliation.daily_faults import (
-    CLOSING_LEVEL,
     DailyFault,
     DailyNorm,
     find_new_fault,
@@ -34,12 +35,13 @@ from fedspectra.reconciliation.disagreements import iter_daily_disagreements, me
 from fedspectra.reconciliation.envelopes import FLAGGED, HEALTHY, SUSPECTED, CountEnvelope
 from fedspectra.reconciliation.evidence import create_daily_interval, create_slot_interval
 from fedspectra.reconciliation.incidents import summarize_incidents
+from fedspectra.reconciliation.lateness import LateRowFilter
 from fedspectra.reconciliation.links import Link, Mirror, Publication
 from fedspectra.reconciliation.marks import SlotMarker, merge_marks
 from fedspectra.reconciliation.series import COUNTS, SLOT_COUNT
 from fedspectra.reconciliation.slot_scorer import SlotScorer
 
-MIN_BACKLOG_SHARE = 0.002
+STORED_SHARE_ERROR = 0.03
 BUSY_DAILY_ROW_COUNT = 4 * SLOTS_PER_DAY
 BUSY_SUBSCRIPTION, QUIET_SUBSCRIPTION = (160, 1), (24, 6)
 """The number of references and the slots between their updates, for a bank with at least
@@ -73,6 +75,7 @@ class Reconciler:
         self._references: dict[str, Link] = {}
         self._subscription = QUIET_SUBSCRIPTION
         self._marker, self._slot_scorer = SlotMarker(), SlotScorer()
+        self._late_rows = LateRowFilter(self.memory.late_shares)
         self._counts: Counts | None = None
         self._indices: dict[str, int] = {}
         self._incidents = summarize_incidents((), False)
@@ -83,7 +86,8 @@ class Reconciler:
         self._day_inputs: tuple[object, ...] = ()
         self._own_day_serial = self._day_serial = 0
         self._judgement: tuple[DailyFault, DailyNorm] | None = None
-        self._is_suspected = self._has_backlog = False
+        self._is_suspected = False
+        self._backlog = Backlog()
 
     @property
     def reference_names(self) -> Sequence[str]:
@@ -92,7 +96,7 @@ class Reconciler:
 
     def update_counts(self, counts: Counts, incidents: Sequence[Incident]) -> None:
         """Make `counts` and `incidents` the bank's present ones."""
-        previous = self._counts
+        previous, counts = self._counts, self._late_rows.filter_counts(counts)
         summary = summarize_incidents(incidents, counts.slots is not None)
         is_changed = counts is not previous or summary.faulty_slots != self._incidents.faulty_slots
         if counts.slots and is_changed:
@@ -100,7 +104,10 @@ class Reconciler:
         self._counts, self._incidents = counts, summary
         if counts is previous:
             return
-        self._has_backlog = _has_backlog(previous, counts)
+        late_shares = self._late_rows.late_shares
+        if np.abs(late_shares - self.memory.late_shares).max() > STORED_SHARE_ERROR:
+            self.memory = replace(self.memory, late_shares=tuple(late_shares.round(2).tolist()))
+        self._backlog = update_backlog(self._backlog, previous, counts)
         self._indices = {name: index for index, name in enumerate(counts.names)}
         if previous is None or not (
             previous.days.end == counts.days.end
@@ -137,11 +144,12 @@ class Reconciler:
             return Findings({})
         counts, incidents, mirrors = publication.counts, self._incidents, self._list_mirrors()
         cursors, days, intervals = entry.cursors if entry else {}, self._days, {}
-        fault = self._judgement[0] if self._judgement and self._judgement[0].level >= 1 else None
+        fault = self._judgement[0] if self._judgement and incidents.is_flagged else None
+        fault = fault if fault and fault.level >= 1 else None
         intervals[DAILY_SOURCE] = self._create_daily_interval(counts, days, cursors)
         self._is_suspected = False
         if scored := self._slot_scorer.score_slots(
-            publication, mirrors, incidents, days, fault, self._marker.late_shares
+            publication, mirrors, incidents, days, fault, self._late_rows
         ):
             end, scores = scored
             self._is_suspected = max(each.deviation for each in scores.values()) > SUSPECT_DEVIATION
@@ -176,9 +184,7 @@ class Reconciler:
             new = find_new_fault(
                 fault, days.sums, norm, incidents.explained_days, incidents.open_signs
             )
-            if new is None or (
-                self._has_backlog and new.level > CLOSING_LEVEL and not new.sign_index
-            ):
+            if new is None or self._backlog.explains_fault(new):
                 return None
             fault = new
         return create_daily_interval(fault, counts.snapshot, cursors.get(DAILY_SOURCE), is_stream)
@@ -255,11 +261,3 @@ class Reconciler:
                 latest.serial + 1 if latest else 0,
             )
         return self._publication
-
-
-def _has_backlog(previous: Counts | None, counts: Counts) -> bool:
-    """Return whether the rows of the last complete day may still be arriving in `counts`."""
-    if previous is None or previous.days.end != counts.days.end:
-        return counts.slots is not None and previous is not None
-    earlier, later = (int(each.days.values[..., -1].sum()) for each in (previous, counts))
-    return later > (1 + MIN_BACKLOG_SHARE) * earlier

@@ -13,11 +13,12 @@ from fedspectra.reconciliation.comparison import get_shared_effect
 from fedspectra.reconciliation.daily_faults import DailyFault, DailySums
 from fedspectra.reconciliation.daily_scorer import compute_latest_effects
 from fedspectra.reconciliation.incidents import IncidentSummary
+from fedspectra.reconciliation.lateness import predict_late_credits
 from fedspectra.reconciliation.links import Mirror, Publication
 from fedspectra.reconciliation.marks import select_slots
 from fedspectra.reconciliation.pairs import Pairs, collect_pairs, has_instant_rows
 from fedspectra.reconciliation.recent_slots import WINDOW_SLOT_COUNT
-from fedspectra.reconciliation.series import HOUR_SLOTS, IRREGULAR, SLOT_COUNT
+from fedspectra.reconciliation.series import CREDIT, HOUR_SLOTS, IRREGULAR, SLOT_COUNT
 
 BASELINE_SLOT_COUNT = 2 * SLOTS_PER_DAY
 MIN_BASELINE_SLOT_COUNT = 2 * HOUR_SLOTS
@@ -34,6 +35,10 @@ class SlotFit(NamedTuple):
     first_slot: int
     corrections: FloatArray
     """By direction: the daily effect that was taken out of the baseline's slots."""
+    is_filtered: bool
+    """That of the `Counts` that it was learned from."""
+    late_credit_share: float
+    """From `predict_late_credits`, less the deficit that `baseline` has learned."""
 
     def predates_fault(self, incidents: IncidentSummary) -> bool:
         """Return whether this fit is usable, and began well before the last of `incidents`."""
@@ -50,11 +55,13 @@ def fit_slots(
     daily: DailySums | None,
     fault: DailyFault | None,
     previous: SlotFit | None,
+    observed_slot_count: int,
 ) -> SlotFit | None:
     """Return the fit of the latest healthy slots, or None if they have too few rows.
 
     If a fault spans all slots, return `previous`, or else the fit of the latest day of `daily`
     without that day's effect. `fault` is the result of `daily`, if its level is 1 or more.
+    `observed_slot_count` is that of `LatenessMeter`.
     """
     slots = publication.counts.slots
     assert slots is not None
@@ -68,6 +75,7 @@ def fit_slots(
     )
     numbers = np.arange(slots.end - SLOT_COUNT, slots.end)
     pairs = collect_pairs(publication, mirrors, is_instant, slots.end - SLOT_COUNT, slots.end)
+    late_share = predict_late_credits(pairs, publication.slot_marks, observed_slot_count)
     is_usable = (pairs.own + pairs.mirror).sum(axis=(0, 1)) > 0
     is_usable[-INCOMPLETE_SLOT_COUNT:] = False
     if accepted := incidents.accepted:
@@ -92,14 +100,23 @@ def fit_slots(
     is_posting = (publication.slot_marks[:, indices] & IRREGULAR[:, None]).astype(np.bool_)
     if (baseline := fit_baseline(pairs, is_posting)) is None:
         return None
-    return SlotFit(mirrors, is_instant, baseline, int(numbers[indices[0]]), corrections)
+    late_share = max(late_share - float(baseline.mismatches[CREDIT]), 0)
+    return SlotFit(
+        mirrors,
+        is_instant,
+        baseline,
+        int(numbers[indices[0]]),
+        corrections,
+        publication.counts.is_filtered,
+        late_share,
+    )
 
 
 def _select_healthy_slots(
     numbers: Int64Array, is_usable: BoolArray, incidents: IncidentSummary, fault: DailyFault | None
 ) -> BoolArray:
     is_healthy = is_usable & ~select_slots(numbers, incidents.faulty_slots)
-    if fault and (incidents.is_flagged or not incidents.faulty_slots):
+    if fault:
         is_healthy &= numbers < fault.first_day * SLOTS_PER_DAY
     # A fault that is not yet significant must not enter the baseline.
     if is_healthy[:-WINDOW_SLOT_COUNT].sum() >= WINDOW_SLOT_COUNT:

@@ -4,13 +4,15 @@ from collections.abc import Iterator, Mapping
 
 import numpy as np
 
-from fedspectra.arrays import FloatArray
+from fedspectra.arrays import BoolArray, FloatArray
 from fedspectra.protocol.disagreement import Disagreement
 from fedspectra.protocol.evidence import SLOTS_PER_DAY
 from fedspectra.reconciliation.clocks import follow_jumps
 from fedspectra.reconciliation.comparison import (
     Comparison,
+    ScaledPairs,
     compare_pairs,
+    compute_total_effects,
     get_shared_effect,
     scale_pairs,
 )
@@ -18,14 +20,24 @@ from fedspectra.reconciliation.daily_faults import DailyFault, DailySums
 from fedspectra.reconciliation.days import DailyComparison
 from fedspectra.reconciliation.disagreements import iter_hourly_disagreements
 from fedspectra.reconciliation.incidents import IncidentSummary
+from fedspectra.reconciliation.lateness import (
+    MAX_UNFILTERED_SHARE,
+    LateRowFilter,
+    compute_late_deficits,
+)
 from fedspectra.reconciliation.links import Mirror, Publication
 from fedspectra.reconciliation.marks import mark_effects
 from fedspectra.reconciliation.pair_trends import count_silent_rows, find_excluded_pairs
-from fedspectra.reconciliation.pairs import collect_pairs
+from fedspectra.reconciliation.pairs import Pairs, collect_pairs
 from fedspectra.reconciliation.recent_slots import collect_slots
 from fedspectra.reconciliation.series import HOUR_SLOTS, IRREGULAR, SLOT_COUNT, Series
 from fedspectra.reconciliation.slot_fit import SlotFit, fit_slots
-from fedspectra.reconciliation.slot_scores import MAX_DAILY_DISPERSION, score_counts, score_silences
+from fedspectra.reconciliation.slot_scores import (
+    MAX_DAILY_DISPERSION,
+    Tolerances,
+    score_counts,
+    score_silences,
+)
 from fedspectra.reconciliation.windows import SlotScore
 
 REFIT_SLOT_COUNT = 3 * HOUR_SLOTS
@@ -55,12 +67,11 @@ class SlotScorer:
         incidents: IncidentSummary,
         days: DailyComparison,
         fault: DailyFault | None,
-        late_shares: FloatArray,
+        late_rows: LateRowFilter,
     ) -> tuple[int, dict[str, SlotScore]] | None:
         """Return the end of the slots that most references have too, and their statistics.
 
         Return None without a baseline. `fault` is the result of `days`, if its level is 1 or more.
-        `late_shares` is that of `SlotMarker`.
         """
         counts, slots = publication.counts, publication.counts.slots
         if slots is None:
@@ -69,6 +80,7 @@ class SlotScorer:
         histories = {(each, each.history_serial) for each in mirrors.values()}
         inputs = (
             counts.recount_serial,
+            counts.is_filtered,
             incidents.faulty_slots,
             incidents.accepted,
             fault and fault.first_day,
@@ -80,7 +92,15 @@ class SlotScorer:
             or (self._fit is None and histories != self._histories)
         ):
             self._histories = histories
-            self._fit = fit_slots(publication, mirrors, incidents, days.sums, fault, self._fit)
+            self._fit = fit_slots(
+                publication,
+                mirrors,
+                incidents,
+                days.sums,
+                fault,
+                self._fit,
+                late_rows.observed_slot_count,
+            )
             self._inputs, self._fitted_end, self._scored = inputs, slots.end, None
         if (fit := self._fit) is None or counts.late_share is None:
             return None
@@ -91,21 +111,33 @@ class SlotScorer:
         is_in_doubt = follow_jumps(publication, mirrors, model.factors)
         if (end := _find_comparable_end(slots.end, mirrors, model.mean_sizes)) is None:
             return None
+        late_shares = late_rows.late_shares * (not fit.is_filtered)
+        is_late = late_shares > MAX_UNFILTERED_SHARE
         if self.marks is None:
             pairs = collect_pairs(publication, mirrors, fit.is_instant, slots.end - SLOT_COUNT, end)
-            self._mark_slots(compare_pairs(pairs, scale_pairs(pairs, model), model), end)
+            scaled = scale_pairs(pairs, model)
+            self._mark_slots(pairs, scaled, compare_pairs(pairs, scaled, model), is_late, end)
         pairs = collect_pairs(publication, mirrors, fit.is_instant, end - TREND_SLOT_COUNT, end)
         pairs.priors[is_in_doubt] = 0
         scaled = scale_pairs(pairs, model)
         result = compare_pairs(pairs, scaled, model, find_excluded_pairs(pairs, scaled, model))
-        self._mark_slots(result, end)
+        self._mark_slots(pairs, scaled, result, is_late, end)
         ages = (slots.end - 1 - np.arange(end - TREND_SLOT_COUNT, end)).clip(0, 16)
-        recent = collect_slots(result, pairs.volumes, counts.late_share / 2.0**ages, fit.baseline)
-        inherited = _find_inherited_effect(fit, incidents, days.sums)
-        dispersion = days.limits.dispersion if days.limits else MAX_DAILY_DISPERSION
-        scores = score_counts(
-            recent, fit.baseline, inherited, dispersion, late_shares, incidents.is_flagged
+        late_shares = np.maximum(late_shares, (0, fit.late_credit_share * (not fit.is_filtered)))
+        recent = collect_slots(
+            result,
+            pairs.volumes,
+            counts.late_share / 2.0**ages,
+            fit.baseline,
+            end - incidents.closed_slot,
         )
+        tolerances = Tolerances(
+            inherited_effect=_find_inherited_effect(fit, incidents, days.sums),
+            daily_dispersion=days.limits.dispersion if days.limits else MAX_DAILY_DISPERSION,
+            late_deficits=compute_late_deficits(late_shares),
+            copy_rate=incidents.copy_rate,
+        )
+        scores = score_counts(recent, fit.baseline, tolerances, incidents.is_flagged)
         silent_rows = count_silent_rows(pairs, scaled, model)
         scores["missing_counterparties"] = score_silences(silent_rows, fit.baseline)
         self._scored = end, scores
@@ -126,10 +158,18 @@ class SlotScorer:
             scaled = scale_pairs(pairs, fit.baseline.model)
             yield from iter_hourly_disagreements([*fit.mirrors], pairs, scaled, start)
 
-    def _mark_slots(self, result: Comparison, end: int) -> None:
+    def _mark_slots(
+        self, pairs: Pairs, scaled: ScaledPairs, result: Comparison, is_late: BoolArray, end: int
+    ) -> None:
         """Mark the slots of `result`, which end at `end`. Older marks stay, to save traffic."""
         assert self._fit is not None
-        marks = mark_effects(result.effects - self._fit.baseline.effects[:, None], result.variances)
+        normal = self._fit.baseline.effects[:, None]
+        marks = mark_effects(
+            result.effects - normal,
+            result.variances,
+            compute_total_effects(pairs, scaled) - normal,
+            is_late,
+        )
         previous = self.marks or Series(0, marks)
         length = min(max(end - previous.end, 0) + REVISED_SLOT_COUNT, marks.shape[1])
         values = previous.select_periods(end - SLOT_COUNT, end, 0)
@@ -146,9 +186,17 @@ def _find_inherited_effect(
         return 0.0
     if fit.corrections.any():
         return float(get_shared_effect(CORRECTION_ERROR * fit.corrections))
-    effects = daily.compute_effects(2) - daily.common_effects[:2].mean(axis=0)
-    is_explained = incidents.explained_days[int(effects.sum() > 0)] >= daily.days[:2].min()
-    return 0.0 if is_explained and not incidents.accepted else float(get_shared_effect(effects))
+    is_healthy = np.ones(len(daily.days), np.bool_)
+    for each in incidents.faulty_slots:
+        is_healthy &= daily.days < each.start // SLOTS_PER_DAY
+    is_healthy |= daily.days > max(incidents.explained_days)
+    if not (is_healthy.any() or incidents.accepted):
+        return 0.0
+    if not incidents.accepted:
+        daily = DailySums._make(each[is_healthy] for each in daily)
+    return float(
+        get_shared_effect(daily.compute_effects(2) - daily.common_effects[:2].mean(axis=0))
+    )
 
 
 def _find_comparable_end(

@@ -1,5 +1,7 @@
 """The statistics of the bank's latest slots, and what each tolerates."""
 
+from typing import NamedTuple
+
 import numpy as np
 
 from fedspectra.arrays import BoolArray, FloatArray
@@ -18,6 +20,10 @@ MAX_DAILY_DISPERSION = 0.7
 POSTING_TOLERANCE = 0.3
 """Per share of the banks that post a batch. Others do too, with batches too small to be found."""
 EXTRA_POSTING_TOLERANCE = 0.8
+EXTRA_MIX_TOLERANCE = 0.3
+"""Per unit of mismatch. More batch debits and fewer batch credits look like an excess of both."""
+COPY_TOLERANCE = 1.5
+"""Per unit of `copy_rate`. The own table shows the end of copies far sooner than counts do."""
 DIRECT_DEBIT_TOLERANCE = 0.3
 """Per share of the banks that post debits, which can come with credits."""
 ONE_SIDED_TOLERANCE = 0.6
@@ -25,9 +31,6 @@ ONE_SIDED_TOLERANCE = 0.6
 ONE_SIDED_POSTING_TOLERANCE = 1.0
 HOLIDAY_FACTOR = 4.0
 """A sponsored institution's transfers carry the bank's code, but do not fall with its volume."""
-ROUTINE_LATE_SHARE = 0.05
-LATE_TOLERANCE = 4.0
-"""Per share of late rows, which is far higher in some hours than on average."""
 FILE_EFFECT = 0.65
 ROUTINE_FALL = 1.5
 USUAL_AGES = slice(6, 24)
@@ -35,19 +38,25 @@ CHANCE_SILENT_ROWS = 6.0
 """A pair's silence is evidence beyond this many expected rows."""
 
 
-def score_counts(
-    slots: RecentSlots,
-    baseline: Baseline,
-    inherited_effect: float,
-    daily_dispersion: float,
-    late_shares: FloatArray,
-    is_flagged: bool,
-) -> dict[str, SlotScore]:
-    """Return the statistics of missing, extra and misrouted rows.
+class Tolerances(NamedTuple):
+    """What the bank knows besides its slots."""
 
-    `inherited_effect` is the effect over whole days that `baseline` treats as normal.
-    Its slots are complete, but `late_shares` [direction] of a recent one's rows have not arrived.
-    """
+    inherited_effect: float
+    """The effect over whole days that the baseline treats as normal."""
+    daily_dispersion: float
+    """That of the references' days."""
+    late_deficits: FloatArray
+    """By direction: the deficit that rows can cause which the baseline's slots got late."""
+    copy_rate: float
+    """The share of copies that an open incident already accounts for."""
+
+
+def score_counts(
+    slots: RecentSlots, baseline: Baseline, tolerances: Tolerances, is_flagged: bool
+) -> dict[str, SlotScore]:
+    """Return the statistics of missing, extra and misrouted rows."""
+    inherited_effect, daily_dispersion, late_deficits, copy_rate = tolerances
+    slots = slots._replace(effects=slots.effects - slots.effects.clip(-late_deficits, 0))
     postings, deficit, dispersions = (
         slots.posting_shares,
         -min(inherited_effect, 0),
@@ -57,6 +66,7 @@ def score_counts(
         (MIN_ERROR + ERROR_PER_DISPERSION * dispersions) ** 2
         + (ERROR_PER_INHERITED_DEFICIT * deficit) ** 2
         + dispersions / (baseline.learned_sizes + 1)
+        + baseline.drifts**2
     )
     # If the baseline has a fault in it, the fix must not look like the opposite fault.
     missing = -slots.effects - max(inherited_effect, 0) - POSTING_TOLERANCE * postings[:, ::-1]
@@ -66,14 +76,15 @@ def score_counts(
     missing[:, DEBIT] -= np.minimum(trailing, np.maximum(missing, 0))[:, DEBIT]
     missing[_find_files(slots, 1.5 * FILE_EFFECT) & (not is_flagged)] = 0
     extra = slots.effects - deficit
+    extra -= extra.clip(
+        0, EXTRA_MIX_TOLERANCE * baseline.mismatches.max() + COPY_TOLERANCE * copy_rate
+    )
     extra -= EXTRA_POSTING_TOLERANCE * postings + DIRECT_DEBIT_TOLERANCE * postings[:, [DEBIT]]
     one_sided = missing - ONE_SIDED_POSTING_TOLERANCE * postings[:, ::-1]
     one_sided -= ONE_SIDED_TOLERANCE * min(
         np.maximum(baseline.mismatches, dispersions / 2).max(), 1
     )
     one_sided -= baseline.routine_deficits + 2 * errors + HOLIDAY_FACTOR * deficit
-    lateness = (late_shares - ROUTINE_LATE_SHARE).clip(0)
-    one_sided -= LATE_TOLERANCE * lateness
     one_sided[_find_files(slots, FILE_EFFECT) & (not is_flagged)] = 0
     scatter_errors = np.sqrt(
         (
@@ -83,7 +94,7 @@ def score_counts(
         )
         ** 2
         + 4 * dispersions / (baseline.learned_sizes + 1)
-        + lateness.max() ** 2
+        + (late_deficits.max() / 2) ** 2
     )
 
     counts = slots.variances, errors, measure_volume_changes(slots.volumes)
@@ -97,6 +108,9 @@ def score_counts(
     }
     for name, index in (("missing_debits", [DEBIT]), ("missing_credits", [CREDIT])):
         scores[name] = score_windows(-1, *(each[..., index] for each in (one_sided, *counts)))
+    if not is_flagged:  # Counts that could hide a drop must not confirm a fall in volume.
+        error = max(scores["missing_rows"].latest_error, float(late_deficits.max()))
+        scores["missing_rows"] = scores["missing_rows"]._replace(latest_error=error)
     return scores
 
 
