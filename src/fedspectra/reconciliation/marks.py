@@ -8,6 +8,7 @@ from fedspectra.arrays import BoolArray, FloatArray
 from fedspectra.kernels.compilation import compile_kernel
 from fedspectra.reconciliation.counting import Counts
 from fedspectra.reconciliation.series import (
+    DEBIT,
     DEVIANT,
     HOUR_SLOTS,
     IRREGULAR,
@@ -20,6 +21,10 @@ BURST_FACTOR = 1.5
 BURST_DEVIATION = 2.5
 """A slot has a batch posting if its rows exceed `BURST_FACTOR` times the median of the hour before
 by this many standard deviations."""
+PAUSE_FACTOR, MIN_PAUSE_ROW_COUNT = 0.1, 12
+"""Slots with at most this share of that median are a pause, if they lack so many debits."""
+PAUSE_MARGIN = 2
+"""The slots before a pause that its backlog may be filling."""
 REPEAT_FACTOR = 1.25
 POSTING_EFFECT = 0.3
 """A bank with a larger, significant excess counts as posting a batch too."""
@@ -48,11 +53,13 @@ class SlotMarker:
         volumes = counts.slots.values[:, :2].sum(axis=0, dtype=np.float32)
         self._record_repeated_slots(counts, volumes.sum(axis=0))
         volumes[:, -1] /= counts.elapsed_share
-        is_known = counts.slots.is_known
+        levels = _compute_hourly_medians(volumes)
+        is_known = counts.slots.is_known & ~_find_pauses(volumes[DEBIT], levels[DEBIT])
         if self._repeated_slots:
             is_known = is_known & ~np.isin(slots, [*self._repeated_slots])
         is_unknown = ~is_known | select_slots(slots, faulty_slots)
-        marks = IRREGULAR @ find_bursts(volumes) + UNKNOWN * is_unknown
+        is_burst = volumes > BURST_FACTOR * levels + BURST_DEVIATION * np.sqrt(levels + 1)
+        marks = IRREGULAR @ is_burst + UNKNOWN * is_unknown
         return np.asarray(marks[None], np.int32), is_known
 
     def _record_repeated_slots(self, counts: Counts, totals: FloatArray) -> None:
@@ -95,18 +102,28 @@ def merge_marks(volume_marks: Int32Array, effect_marks: Int32Array) -> Int32Arra
     return volume_marks & ~(effect_marks >> _AGREEING_SHIFT) | effect_marks & (UNKNOWN - 1)
 
 
-def find_bursts(volumes: FloatArray) -> BoolArray:
-    """Return where `volumes` [direction, slot] are far above those of the hour before."""
-    levels = _compute_hourly_medians(volumes)
-    return np.asarray(volumes > BURST_FACTOR * levels + BURST_DEVIATION * np.sqrt(levels + 1))
-
-
 def select_slots(slots: np.ndarray, ranges: Sequence[range]) -> BoolArray:
     """Return which of `slots` lie in one of `ranges`."""
     is_selected = np.zeros(len(slots), np.bool_)
     for each in ranges:
         is_selected |= (slots >= each.start) & (slots < each.stop)
     return is_selected
+
+
+@compile_kernel
+def _find_pauses(debits: FloatArray, levels: FloatArray) -> BoolArray:
+    """Return the slots of each pause in `debits` that has ended, and the incomplete ones around it.
+
+    An export that has paused sends its live rows beside the backlog. Whether that arrives is left
+    to the bank's own statistics, and to its days. `levels` are the medians of the hour before.
+    """
+    is_paused, start = np.zeros(len(debits), np.bool_), 0
+    for slot in range(len(debits)):
+        if debits[slot] > PAUSE_FACTOR * levels[start] or not levels[start]:
+            if (slot - start) * levels[start] >= MIN_PAUSE_ROW_COUNT:
+                is_paused[max(start - PAUSE_MARGIN, 0) : slot + 1] = True
+            start = slot + 1
+    return is_paused
 
 
 @compile_kernel

@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fedspectra.arrays import BoolArray, FloatArray
+from fedspectra.arrays import FloatArray
 from fedspectra.reconciliation.baseline import Baseline
 from fedspectra.reconciliation.comparison import Comparison
 from fedspectra.reconciliation.series import CREDIT, DEBIT
@@ -20,8 +20,6 @@ MAX_PROMPT_MISMATCH = 0.05
 """Above this, counterparties book earlier transfers while a bank sends none."""
 SCATTER_PER_CHANGED_ROW = 0.03
 """A change in the mix of rails moves large pairs by unequal amounts."""
-HOLE_EFFECT, MAX_HOLE_ERROR = -1.0, 0.6
-"""A slot lacks most of its rows if both effects, and one standard error, are below these."""
 MAX_DISPERSION = 1.2
 """Above this, a bank's booking times are unrelated to its counterparties'."""
 
@@ -81,7 +79,6 @@ def _remove_irregular_slots(slots: RecentSlots, baseline: Baseline) -> RecentSlo
     is_paused = balances < PAUSE_BALANCE * usual_balance.clip(0.1, 0.5)
     is_irregular[:, CREDIT] |= is_paused & (effects[:, CREDIT] < -2 * BURST_EFFECT)
     is_irregular[:, DEBIT] |= is_irregular[:, CREDIT]  # Direct debits are posted with credits.
-    is_irregular |= _find_holes(effects, errors, volumes)[:, None]
     is_ignored |= is_irregular
     is_ignored[1:] |= is_irregular[:-1]
     is_ignored[:-1] |= is_irregular[1:]
@@ -102,14 +99,3 @@ def _remove_irregular_slots(slots: RecentSlots, baseline: Baseline) -> RecentSlo
         scatter_variances=np.where(is_ignored, np.inf, slots.scatter_variances),
         volumes=np.where(is_ignored, np.nan, volumes),
     )
-
-
-def _find_holes(effects: FloatArray, errors: FloatArray, volumes: FloatArray) -> BoolArray:
-    """Return by age the slots without most of their rows, after which the bank has resumed.
-
-    An export that has paused sends its live rows beside the backlog. Whether that is complete is
-    left to the bank's own `time_gaps` and `missing_backlog`.
-    """
-    levels = (effects.max(axis=1) < HOLE_EFFECT).astype(np.int8) + ~volumes.any(axis=1)
-    has_resumed = levels > np.minimum.accumulate(levels)
-    return np.asarray(has_resumed & (errors.min(axis=1) < MAX_HOLE_ERROR))

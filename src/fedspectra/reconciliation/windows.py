@@ -17,9 +17,10 @@ REFERENCE_SLOT_COUNT = 8
 VOLUME_DRIFT = 0.04
 """By this much a healthy bank's logarithmic volume moves from one slot to the next."""
 SUPPORT_PER_LOG_LIKELIHOOD = 0.23
-MAX_SUPPORT = 0.7
+MAX_FALL_SUPPORT, MAX_RISE_SUPPORT = 1.2, 0.7
+"""By this much the bank's own volume can raise a deviation. Sudden rises are more common."""
 MAX_CONTRADICTION = 3.0
-"""By this much the bank's own volume can lower a deviation, and by `MAX_SUPPORT` raise it."""
+"""By this much it can lower one."""
 
 
 class SlotScore(NamedTuple):
@@ -76,12 +77,14 @@ def score_windows(
         (means * np.sqrt(weights)).min(axis=1) + margins,
     )
     if volume_changes is None:
-        deviations -= MAX_SUPPORT / 2  # Nothing else can contradict this statistic.
+        deviations -= MAX_FALL_SUPPORT / 2  # Nothing else can contradict this statistic.
     else:
         (changes, change_variances), expected = volume_changes, scale * means.clip(0, 2)
         log_likelihoods = (expected * (changes - expected / 2) / change_variances).sum(axis=1)
         support = SUPPORT_PER_LOG_LIKELIHOOD * log_likelihoods
-        deviations += support.clip(-MAX_CONTRADICTION, MAX_SUPPORT)
+        deviations += support.clip(
+            -MAX_CONTRADICTION, MAX_RISE_SUPPORT if scale > 0 else MAX_FALL_SUPPORT
+        )
     sums, precisions = sums.sum(axis=1), precisions.sum(axis=1)
     means, errors = sums / precisions, precisions**-0.5
     bounds = means + errors
