@@ -23,6 +23,7 @@ later one replaced. [Targets](targets.md) has each target beside its measurement
 - [Evidence about single rows: embeddings, copies and repair](row-evidence.md)
 - [Phantoms without history: a bound instead of a mean](mixture-bound.md)
 - [Observed time in place of the median feed](observed-time.md)
+- [False alarms of counts: late rows, pauses and postings](count-false-alarms.md)
 - [Counts through the mailbox, and no pair state](reconciliation-at-banks.md)
 - [Reconciliation: from counts per pair to a score per bank](reconciliation.md)
 - [Correcting the model for what repair leaves](repair-correction.md)

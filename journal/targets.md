@@ -46,7 +46,7 @@ alarms, which were tuned on those seeds, are not in them.
 
 1. False alarms. By the ablation, `misrouted_rows` and `extra_rows` catch nothing more and cost 5, and `missing_credits` costs 5 for 5 timely
    catches. Nine of `unrecorded_rows` are undiagnosed. Seeds up to 3005 are now tuning seeds.
-2. Full windows without counts flag 42 of 213 faults in `benchmarks.reconciliation`, where 0.2 reported 176. The cause is unknown.
+2. Counts: slots by arrival time for banks with dates only, and the limits in [count-false-alarms.md](count-false-alarms.md#open).
 3. After an accepted drop, a full correction can leave an incident open, probably through `late_rows`.
 4. Scale: let the workers write and replicate segments. Scoring: node-major storage, and the client's messages for `serve`.
 
