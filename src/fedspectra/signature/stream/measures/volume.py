@@ -216,9 +216,7 @@ def _track_pauses(
             if age < PARAMETERS.catch_up_slot_count:
                 continue
             # Unless business has resumed, the pause was part of a quiet day.
-            # A backlog can drain as slowly as it has accrued.
-            min_recovered = PARAMETERS.min_recovered_share * min(capacity, age * missing / length)
-            is_lost = -0.75 * capacity < recovered < min_recovered
+            is_lost = -0.75 * capacity < recovered < PARAMETERS.min_recovered_share * capacity
             verdicts[slot] = _LOST if is_lost else _NO_PAUSE
         length = missing = age = recovered = capacity = 0.0
     state[0], state[1], state[2] = length, routine_length, missing
