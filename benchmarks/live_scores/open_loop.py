@@ -1,11 +1,12 @@
 """Sends HTTP requests at Poisson times, whether or not the earlier ones have been answered."""
 
 import gc
+import os
 import select
 import socket
 import time
 from collections import deque
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 
 import numpy as np
 
@@ -19,6 +20,7 @@ def send_requests(
     """Return the response to each of `requests`, and its seconds since the scheduled time.
 
     It polls raw sockets, because an HTTP client library costs more per request than the server.
+    That takes a core, which is one that this process was not given, if the machine has such a one.
     """
     responses, seconds = [b""] * len(requests), np.empty(len(requests))
     with ExitStack() as stack:
@@ -27,6 +29,10 @@ def send_requests(
             connection = stack.enter_context(socket.create_connection(address))
             connections[connection.fileno()] = connection
             poller.register(connection, select.EPOLLIN)
+        cores = os.sched_getaffinity(0)
+        with suppress(OSError):
+            os.sched_setaffinity(0, {*range(os.cpu_count())} - cores)
+        stack.callback(os.sched_setaffinity, 0, cores)
         gc.disable()
         stack.callback(gc.enable)
         gaps = np.random.default_rng(round(rate)).exponential(1 / rate, len(requests))

@@ -151,6 +151,8 @@ def gather_rows(
     """Write `concatenate((stored, added))[rows]` to `result`."""
     if len(stored):
         last_row = np.uint32(len(stored) - 1)
+        for row in rows[:FAR_PREFETCH_DISTANCE]:
+            prefetch_far(stored, row)
         for index in range(len(rows)):
             prefetch_far(stored, rows[np.uint64(min(index + FAR_PREFETCH_DISTANCE, len(rows) - 1))])
             result[index] = stored[min(rows[index], last_row)]
