@@ -20,6 +20,7 @@ from fedspectra.cli.signals import exit_immediately_on_signal, unwind_on_signal
 from fedspectra.system.allocator import freeze_imported_objects
 from fedspectra.system.files import replace_atomically
 from fedspectra.system.locks import keep_state_owner, lock_whole_graph_work
+from fedspectra.system.scheduling import shorten_time_slice
 
 if TYPE_CHECKING:
     from fedspectra.client.config import ClientConfig
@@ -141,6 +142,7 @@ def serve_scores(config: ConfigArgument, log_format: LogFormatOption = LogFormat
     """Score accounts and payments over HTTP, from the client's state, until stopped."""
     exit_immediately_on_signal()
     configure_logging(log_format)
+    shorten_time_slice()
     with freeze_imported_objects():
         from fedspectra.client.config import load_client_config
         from fedspectra.client.serving.server import ScoreServer
