@@ -77,7 +77,8 @@ def run_concurrently(*functions: Callable[[], T]) -> list[T]:
         while (index := next(counter)) < len(tasks):
             results[index] = tasks[index]()
 
-    worker_count = 0 if is_parallel() else min(_thread_count, len(functions)) - 1
+    thread_count = getattr(_thread_state, "thread_count", _thread_count)
+    worker_count = 0 if is_parallel() else min(thread_count, len(functions)) - 1
     pool = getattr(_thread_state, "pool", _pool)
     workers = [pool.submit(run_functions) for _ in range(worker_count)]
     try:
@@ -112,6 +113,16 @@ use_background_pool = partial(_use_pool, _background_pool)
 """Gives this thread's parallel calls their own workers, which yield the cores to others."""
 use_reserved_pool = partial(_use_pool, _reserved_pool)
 """Gives them workers that no other thread occupies, for the one task with a latency target."""
+
+
+@contextmanager
+def limit_threads(thread_count: int) -> Iterator[None]:
+    """Run this thread's parallel calls on at most `thread_count` threads."""
+    _thread_state.thread_count = thread_count
+    try:
+        yield
+    finally:
+        del _thread_state.thread_count
 
 
 def is_parallel() -> bool:

@@ -32,6 +32,16 @@ _MAX_REFRESHED_NODE_COUNT = 1 << 15
 _WORD_SIZE = 4
 
 
+class KeptMessages(NamedTuple):
+    """Each node's message record, which is valid unless its revision is 0. Both may be empty."""
+
+    records: UInt32Array
+    revisions: UInt32Array
+
+
+NO_MESSAGES = KeptMessages(np.empty((0, 0), np.uint32), np.empty(0, np.uint32))
+
+
 class _Targets(NamedTuple):
     """Encoded nodes that await their partners' messages."""
 
@@ -88,8 +98,23 @@ class MessageTable:
     def make_room_for_successor(self) -> None:
         """Free the partner records if another table needs their memory. That slows encoding."""
         if not self.has_room_for_successor(partner_table_count=2):
-            self._partner_records = self._partner_records[:0].copy()
-            self._builder = self.predictor.builder
+            self.free_partner_records()
+
+    def free_partner_records(self) -> None:
+        self._partner_records = self._partner_records[:0].copy()
+        self._builder = self.predictor.builder
+
+    def get_kept_messages(self) -> KeptMessages:
+        """Return views of the table, which later calls update."""
+        return KeptMessages(self._messages, self._revisions)
+
+    def encode_messages(self, nodes: UInt32Array, min_revision: int = 1) -> None:
+        """Store the messages of those `nodes` that have none of `min_revision` or later."""
+
+        def encode_chunk(start: int, stop: int) -> None:
+            self._encode_nodes(nodes[start:stop], min_revision, are_targets=False)
+
+        run_in_parallel(encode_chunk, len(nodes), chunk_size=self._get_chunk_size(len(nodes)))
 
     def advance_graph(self, predictor: Predictor, changed_nodes: UInt32Array) -> bool:
         """Continue with `predictor`, or return False if its graph needs a new table.
@@ -147,13 +172,7 @@ class MessageTable:
         outdated = self._find_outdated_partners(chunks, required)
         if min_revision == 0 and len(outdated) > _MAX_REFRESHED_NODE_COUNT:
             outdated = outdated[self._revisions[outdated] == 0]
-
-        def encode_partners(start: int, stop: int) -> None:
-            self._encode_nodes(outdated[start:stop], required, are_targets=False)
-
-        run_in_parallel(
-            encode_partners, len(outdated), chunk_size=self._get_chunk_size(len(outdated))
-        )
+        self.encode_messages(outdated, required)
         logits = run_in_parallel(
             lambda index, _: self._compute_logits(chunks[index]), len(chunks), chunk_size=1
         )

@@ -25,6 +25,7 @@ from fedspectra.kernels.descriptors import read_array, write_array
 from fedspectra.learning.fused import Weights
 from fedspectra.learning.inputs.node_inputs import NodeTables
 from fedspectra.learning.inputs.sampling import TransferTables
+from fedspectra.learning.messages import KeptMessages
 from fedspectra.learning.payments import PaymentPredictor, Payments, compute_payment_logits
 from fedspectra.protocol.errors import UnavailableError
 
@@ -130,7 +131,13 @@ def _score_with_kernel(predictor: PaymentPredictor, task_reader: int, result_wri
     """Score one task at a time, until `task_reader` ends."""
     assert predictor.weights is not None
     builder, task = predictor.predictor.builder, np.zeros((1, _TASK_WORD_COUNT), np.uint32)
-    tables = builder.tables, builder.sampler.tables, predictor.weights, predictor.predictor.bias
+    tables = (
+        builder.tables,
+        builder.sampler.tables,
+        predictor.weights,
+        predictor.messages,
+        predictor.predictor.bias,
+    )
     while True:
         try:
             return _score_tasks(
@@ -168,6 +175,7 @@ def _score_tasks(
     tables: NodeTables,
     transfers: TransferTables,
     weights: Weights,
+    kept: KeptMessages,
     bias: Float32Array,
     account_nodes: UInt32Array,
     task: UInt32Array,
@@ -179,7 +187,9 @@ def _score_tasks(
     nodes = np.empty(1, np.uint32)
     while read_array(task_reader, task):
         payments, nodes[0] = _decode_payments(task), account_nodes[task[0, 2]]
-        logits = compute_payment_logits(tables, transfers, weights, payments, indices, nodes)[0]
+        logits = compute_payment_logits(tables, transfers, weights, kept, payments, indices, nodes)[
+            0
+        ]
         odds = 0.0
         for label in range(1, len(logits)):
             difference = (logits[label] + bias[label]) - (logits[0] + bias[0])

@@ -27,6 +27,7 @@ from fedspectra.client.scoring.scorer import UnknownAccountError, sum_fraud_clas
 from fedspectra.client.serving import schema
 from fedspectra.client.serving.http import Request, Response, create_error_response, serve_http
 from fedspectra.client.serving.ids import FoundIds, IdNormalizer, find_ids
+from fedspectra.client.serving.keeper import MessageKeeper
 from fedspectra.client.serving.pool import ScoringPool
 from fedspectra.client.serving.queries import (
     Query,
@@ -134,9 +135,14 @@ class ScoreServer:
 
     async def _follow_state(self) -> NoReturn:
         """Load each new state. While that fails, the previous one answers."""
+        keeper = MessageKeeper()
+
+        def load_state() -> ServingState:
+            return keeper.add_messages(self._follower.refresh_state())
+
         while True:
             try:
-                self._replace_state(await asyncio.to_thread(self._follower.refresh_state))
+                self._replace_state(await asyncio.to_thread(load_state))
             except Exception as error:  # A custom network can raise any type.
                 self._failures["loading"].inc()
                 if str(error) != self._problem:
@@ -146,7 +152,7 @@ class ScoreServer:
                 continue
             self._problem = ""
             self._has_state.set()
-            await asyncio.sleep(_POLL_INTERVAL)
+            await asyncio.sleep(0 if keeper.has_pending_nodes else _POLL_INTERVAL)
 
     def _replace_state(self, state: ServingState | None) -> None:
         earlier = self._pool

@@ -37,6 +37,8 @@ class ServingState:
     scorer: AccountScorer
     predictor: PaymentPredictor
     window: Window | None
+    erasure_token: bytes
+    """It is another after each erasure."""
     delivered_at: float | None = None
     """The Unix time of the newest transfer file, if it is known."""
 
@@ -102,11 +104,12 @@ class StateFollower:
             self._graphs = None  # The client may have rebuilt the store.
             raise
         graph, examples = current.graph, current.derived.examples
+        erasure_token, _ = self._epochs.read_revision()
         epoch = self._epochs.get_epoch(graph, examples, model_version)
         earlier = self.current.scorer if self.current else None
         scorer = AccountScorer(graph, model_version, examples, self._directory, epoch, earlier)
         state = ServingState(
-            graph, scorer, PaymentPredictor(scorer.predictor), estimate_window(graph)
+            graph, scorer, PaymentPredictor(scorer.predictor), estimate_window(graph), erasure_token
         )
         self._warm_up_state(state)
         return state

@@ -1,0 +1,136 @@
+"""Keeps every node's message of a large graph, so that a request encodes only its own accounts.
+
+Otherwise a payment encodes about 60 partners, with 17,000 random memory accesses.
+"""
+
+import time
+from dataclasses import replace
+
+import numpy as np
+
+from fedspectra.arrays import UInt32Array
+from fedspectra.client.scoring.scorer import AccountScorer
+from fedspectra.client.serving.state import ServingState
+from fedspectra.graph.differences import find_changed_nodes, has_same_node_indices
+from fedspectra.kernels.threads import get_thread_count, limit_threads
+from fedspectra.learning.messages import MessageTable
+from fedspectra.learning.payments import PaymentPredictor
+
+_MIN_NODE_COUNT = 1 << 19
+_BYTES_PER_NODE = 264 + 200
+"""The tables of the client's live scores, and two more of messages and one of partner records."""
+_STEP_NODE_COUNT = 1 << 16
+_CORE_SHARE = 1 / 4
+_MAX_TABLE_AGE = 600.0
+"""Seconds after which the table of an unchanged epoch is replaced, if the graph has changed."""
+
+
+class _EpochMessages:
+    """The messages of the epoch of `state`, which follow the graph. Some may still be pending."""
+
+    def __init__(self, state: ServingState) -> None:
+        self.table, self.created_at = MessageTable(state.scorer.predictor), time.monotonic()
+        self.pending_nodes = np.arange(state.graph.node_count, dtype=np.uint32)
+        self._set_state(state, state.scorer)
+
+    def advance_graph(self, latest: ServingState, changed_nodes: UInt32Array) -> bool:
+        """Continue with the graph of `latest`, or return False if that needs a new table."""
+        earlier, examples = self.state.scorer, latest.scorer.examples
+        scorer = latest.scorer
+        if scorer.epoch is not earlier.epoch:
+            scorer = AccountScorer(
+                latest.graph, earlier.model_version, examples, None, earlier.epoch, earlier
+            )
+        if not self.table.advance_graph(scorer.predictor, changed_nodes):
+            return False
+        self.pending_nodes = np.append(changed_nodes, self.pending_nodes)
+        self._set_state(latest, scorer)
+        return True
+
+    def may_replace(self, latest: ServingState) -> bool:
+        """Return whether this epoch may score the graph of `latest` in place of that one's."""
+        own, other = self.state.scorer.epoch, latest.scorer.epoch
+        return own is other or (
+            self.state.erasure_token == latest.erasure_token
+            and latest.scorer.model_version.rollback_version <= own.version <= other.version
+            and own.model == other.model
+            and own.is_valid_for(latest.graph)
+        )
+
+    def encode_pending_nodes(self) -> None:
+        """Take one step of about 0.1 s."""
+        nodes, self.pending_nodes = np.split(self.pending_nodes, [_STEP_NODE_COUNT])
+        self.table.encode_messages(nodes)
+        if len(self.pending_nodes) == 0:
+            self.pending_nodes = self.pending_nodes.copy()  # A view would keep all of them.
+
+    def _set_state(self, latest: ServingState, scorer: AccountScorer) -> None:
+        predictor = PaymentPredictor(scorer.predictor, self.table.get_kept_messages())
+        self.state = replace(latest, scorer=scorer, predictor=predictor)
+
+
+class MessageKeeper:
+    """Adds messages to the states of a `StateFollower`. Only one thread at a time may use it.
+
+    As with live scores, a new epoch applies only once its messages are complete, unless it revokes
+    the present one.
+    """
+
+    def __init__(self) -> None:
+        self._latest: ServingState | None = None
+        self._active: _EpochMessages | None = None
+        self._next: _EpochMessages | None = None
+
+    @property
+    def has_pending_nodes(self) -> bool:
+        """Whether `add_messages` has more steps to take."""
+        return bool(self._next or (self._active and len(self._active.pending_nodes)))
+
+    def add_messages(self, latest: ServingState) -> ServingState:
+        """Take one step toward the messages of `latest`, and return the state to answer from."""
+        try:
+            with limit_threads(max(round(_CORE_SHARE * get_thread_count()), 1)):
+                if not (self._latest and self._latest.scorer is latest.scorer):
+                    self._follow_state(latest)
+                self._take_step(latest)
+        except BaseException:
+            self._latest = self._active = self._next = None
+            raise
+        if self._active is None:
+            return latest
+        return replace(self._active.state, delivered_at=latest.delivered_at)
+
+    def _follow_state(self, latest: ServingState) -> None:
+        """Advance the tables to the graph of `latest`, and drop those that cannot follow it."""
+        earlier, self._latest, graph = self._latest, latest, latest.graph
+        tables = [each and each.may_replace(latest) and each for each in (self._active, self._next)]
+        self._active = self._next = None
+        if earlier and any(tables) and has_same_node_indices(graph, earlier.graph):
+            nodes = find_changed_nodes(graph, earlier.graph)
+            self._active, self._next = (
+                each if each and each.advance_graph(latest, nodes) else None for each in tables
+            )
+
+    def _take_step(self, latest: ServingState) -> None:
+        if self._active and len(self._active.pending_nodes):
+            self._active.encode_pending_nodes()
+        elif self._next:
+            self._next.encode_pending_nodes()
+            if len(self._next.pending_nodes) == 0:
+                self._next.table.free_partner_records()
+                self._active, self._next = self._next, None
+        elif self._is_table_due(latest):
+            self._next = _EpochMessages(latest)
+
+    def _is_table_due(self, latest: ServingState) -> bool:
+        if active := self._active:
+            is_old = time.monotonic() - active.created_at > _MAX_TABLE_AGE
+            is_outdated = is_old and active.table.revision > 1
+            if active.state.scorer.epoch is latest.scorer.epoch and not is_outdated:
+                return False
+        graph = latest.graph
+        return (
+            graph.node_count >= _MIN_NODE_COUNT
+            and latest.predictor.weights is not None
+            and graph.has_spare_memory(_BYTES_PER_NODE * graph.node_count)
+        )
