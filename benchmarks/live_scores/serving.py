@@ -4,10 +4,12 @@ import subprocess
 import sys
 import threading
 import time
+from datetime import UTC
 from pathlib import Path
 
 import msgspec
 import numpy as np
+import polars as pl
 import psutil
 
 from benchmarks.bank_scale.cluster import run_cluster
@@ -16,12 +18,13 @@ from benchmarks.live_scores.feed import PartFeed
 from benchmarks.live_scores.open_loop import send_requests
 from benchmarks.live_scores.running_bank import CLIENT_SETTINGS, run_bank
 from fedspectra.client.config import load_client_config
-from fedspectra.client.serving.ids import find_ids
-from fedspectra.client.serving.queries import create_payment_query, score_queries
+from fedspectra.client.scored_graphs import ScoredGraphs
+from fedspectra.client.scoring.epochs import _decode_epoch
+from fedspectra.client.scoring.scorer import resolve_account_ids
 from fedspectra.client.serving.schema import Payment, PaymentReply
-from fedspectra.client.serving.state import ServingState, StateFollower
 from fedspectra.coordinator.consortium import allocate_local_addresses
-from fedspectra.learning.payments import PaymentPredictor
+from fedspectra.learning.payments import PaymentPredictor, Payments
+from fedspectra.tables.keys import compute_node_keys
 
 _RATES = (1000, 5000, 10_000)
 _TARGET_RATE = 5000
@@ -77,7 +80,7 @@ class _PaymentLoad:
     def __init__(self, feed: PartFeed, config_path: Path, server: psutil.Process) -> None:
         self._feed, self._server, self._part_index = feed, server, 0
         self._config = load_client_config(config_path)
-        self._follower = StateFollower(self._config.state_directory, self._config.source)
+        self._graphs = ScoredGraphs(self._config.state_directory)
 
     def is_ready(self) -> bool:
         return any(each.laddr for each in self._server.net_connections("unix"))
@@ -88,51 +91,54 @@ class _PaymentLoad:
         rows = rows.select("src", "dst", "amount", "timestamp")
         bodies = [*map(msgspec.json.encode, rows.iter_rows(named=True))]
         requests = [_REQUEST % (_TOKEN, len(body), body) for body in bodies]
-        before, cpu_seconds = self._follower.refresh_state(), sum(self._server.cpu_times()[:2])
+        cpu_seconds = self._read_cpu_seconds()
         if has_part:
             threading.Timer(_SECONDS_PER_RATE, self._feed.prepare_part()[1]).start()
         responses, seconds = send_requests(self._config.serving.parse_address(), requests, rate)
-        cpu_seconds = sum(self._server.cpu_times()[:2]) - cpu_seconds
+        cpu_seconds = self._read_cpu_seconds() - cpu_seconds
         answers = [
             (body, msgspec.json.decode(response.partition(b"\r\n\r\n")[2], type=PaymentReply))
             for body, response in zip(bodies, responses, strict=True)
             if response.startswith(b"HTTP/1.1 200")
         ]
-        errors = [
-            *self._compute_errors(before, answers[: _CHECKED_COUNT // 2]),
-            *self._compute_errors(self._follower.refresh_state(), answers[-_CHECKED_COUNT // 2 :]),
-        ]
+        errors = self._compute_errors(answers[-_CHECKED_COUNT:])
         result = {
             "median_p99_max_ms": np.quantile(1000 * seconds, [0.5, 0.99, 1]).round(2).tolist(),
             "cpu_ms_per_payment": round(1000 * cpu_seconds / len(requests), 3),
             "answered_share": len(answers) / len(requests),
             "checked_count": len(errors),
-            "max_relative_error": max(errors, default=None),
+            "median_p99_max_error": np.quantile(errors or [np.nan], [0.5, 0.99, 1]).tolist(),
             "state_count": len({(each.graph_version, each.model_version) for _, each in answers}),
         }
         periods = np.array_split(1000 * seconds, max(round(duration / _SECONDS_PER_RATE), 1))
         p99_by_period = [round(float(np.quantile(each, 0.99)), 1) for each in periods]
-        print(rate, result, p99_by_period, file=sys.stderr)
+        print(rate, "p99 of each 5 s:", *p99_by_period, file=sys.stderr)
         return result
 
-    def _compute_errors(
-        self, state: ServingState, answers: list[tuple[bytes, PaymentReply]]
-    ) -> list[float]:
-        """Return the relative difference from PyTorch's scores of each reply from `state`."""
-        graph, errors = state.graph, []
-        predictor = PaymentPredictor(state.scorer.predictor)
+    def _read_cpu_seconds(self) -> float:
+        return sum(sum(each.cpu_times()[:2]) for each in (self._server, *self._server.children()))
+
+    def _compute_errors(self, answers: list[tuple[bytes, PaymentReply]]) -> list[float]:
+        """Return the relative differences from PyTorch's exact scores in the last reply's state."""
+        last, directory, errors = answers[-1][1], self._config.state_directory, []
+        graph, examples = (current := self._graphs.load_current()).graph, current.derived.examples
+        path = max(directory.glob(f"epochs/{last.model_version:012}-*.epoch"))
+        epoch = _decode_epoch(path.read_bytes(), path)
+        predictor = PaymentPredictor(epoch.create_predictor(graph, examples))
         predictor.weights = None
         for body, reply in answers:
-            if (reply.graph_version, reply.model_version) == (
-                graph.version,
-                state.scorer.epoch.version,
-            ):
-                payment = msgspec.json.decode(body, type=Payment)
-                found = find_ids(graph, [payment.src, payment.dst])
-                query = create_payment_query(
-                    graph, found, state.window, payment, self._config.source
-                )
-                (expected,) = score_queries(predictor, [query])
-                scores = [each.score for each in reply.scores]
-                errors.append(float(np.abs(scores / expected - 1).max()))
+            if (reply.graph_version, reply.model_version) != (graph.version, epoch.version):
+                continue
+            payment = msgspec.json.decode(body, type=Payment)
+            keys = compute_node_keys(pl.Series([payment.src, payment.dst]))
+            nodes = np.minimum(graph.find_nodes(keys).view(np.uint32), graph.node_count)
+            values = (
+                np.float32([payment.amount]),
+                np.array([payment.timestamp.replace(tzinfo=UTC).timestamp()]),
+            )
+            rows = resolve_account_ids(graph, [each.account_id for each in reply.scores])
+            expected = predictor.predict_probabilities(
+                Payments(nodes[None], keys[None], *values), np.zeros_like(rows), rows
+            )[:, 1]
+            errors.append(float(np.abs([each.score for each in reply.scores] / expected - 1).max()))
         return errors

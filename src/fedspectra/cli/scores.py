@@ -140,17 +140,21 @@ def compare_with_own_model(
 
 def serve_scores(config: ConfigArgument, log_format: LogFormatOption = LogFormat.TEXT) -> None:
     """Score accounts and payments over HTTP, from the client's state, until stopped."""
-    exit_immediately_on_signal()
-    configure_logging(log_format)
-    shorten_time_slice()
+    (initialize_process := partial(_initialize_server_process, log_format))()
     with freeze_imported_objects():
         from fedspectra.client.config import load_client_config
-        from fedspectra.client.serving.server import ScoreServer
+        from fedspectra.client.serving.workers import run_workers
         from fedspectra.system.event_loop import run_event_loop
 
     client_config = load_client_config(config)
     serve_commands = partial(served_commands.serve_commands, client_config.state_directory)
-    run_event_loop(ScoreServer(client_config).run(serve_commands))
+    run_event_loop(run_workers(client_config, initialize_process, serve_commands))
+
+
+def _initialize_server_process(log_format: LogFormat) -> None:
+    exit_immediately_on_signal()
+    configure_logging(log_format)
+    shorten_time_slice()
 
 
 def pin_version(

@@ -127,10 +127,10 @@ def _answer_command(
     """Return None if `command` must ingest the files itself, or wait for the client's ingest."""
     from fedspectra.cli.score_reports import format_explanation
     from fedspectra.client import prediction
+    from fedspectra.client.account_keys import UnknownAccountError
     from fedspectra.client.config import load_client_config
     from fedspectra.client.health import Health
     from fedspectra.client.scoring.explanation import explain_score
-    from fedspectra.client.scoring.scorer import UnknownAccountError
 
     with try_lock_state(state_directory) as is_client_stopped:
         if is_client_stopped:

@@ -1,12 +1,31 @@
 """The node keys of the account ids that a user names."""
 
+from collections.abc import Sequence
+
 import polars as pl
 from msgspec.structs import replace
 
 from fedspectra.arrays import UInt64Array
+from fedspectra.protocol.errors import InputError
 from fedspectra.tables import TableOptions
 from fedspectra.tables.keys import compute_node_keys
 from fedspectra.tables.routing import list_written_ids, normalize_id_arguments
+
+_MAX_LISTED_ID_COUNT = 5
+
+
+class UnknownAccountError(InputError):
+    """A requested id is not in the bank's accounts table."""
+
+
+def check_known_ids(unknown_ids: Sequence[str | int], snapshot: int) -> None:
+    """Raise `UnknownAccountError` if there are any `unknown_ids`, which `snapshot` lacks."""
+    if unknown_ids:
+        names = ", ".join(repr(str(each).strip()) for each in unknown_ids[:_MAX_LISTED_ID_COUNT])
+        raise UnknownAccountError(
+            f"snapshot {snapshot} of the accounts table lacks {len(unknown_ids)} of the requested "
+            f"ids: {names}. A counterparty at another bank has no score."
+        )
 
 
 def compute_requested_keys(

@@ -16,6 +16,7 @@ from fedspectra.graph import memory
 from fedspectra.graph.index.adjacency import Adjacency, AdjacencyTables
 from fedspectra.graph.index.newest import Newest
 from fedspectra.graph.index.node_set import list_distinct_nodes
+from fedspectra.graph.index.node_table import NodeLookup, NodeTable
 from fedspectra.graph.index.selection import NO_FANOUT
 from fedspectra.graph.overlay import AppliedOverlay, find_changed_rows
 from fedspectra.graph.row_summary import classify_times
@@ -193,6 +194,11 @@ class Graph:
             added = self.overlay.added_nodes.find_nodes(keys).view(np.int32)
             nodes[added >= 0] = added[added >= 0] + len(self.storage.node_keys)
         return nodes
+
+    def get_node_lookup(self) -> NodeLookup:
+        """Return what kernels need for `find_nodes`."""
+        added = self.overlay.added_nodes if self.overlay else NodeTable(self.node_keys[:0])
+        return self.storage.get_node_table().create_lookup(len(self.storage.node_keys), added)
 
     def with_overlay(self, overlay: Overlay) -> "Graph":
         """Return this graph's snapshot with `overlay` in place of any current overlay."""

@@ -17,11 +17,10 @@ from fedspectra.client.config import ClientConfig, load_client_config
 from fedspectra.client.health import Health
 from fedspectra.client.model_cache import save_model_version
 from fedspectra.client.scoring.gate import VersionGate
-from fedspectra.client.serving import pool, server
+from fedspectra.client.serving import loading, tasks
 from fedspectra.client.serving.ids import IdNormalizer
-from fedspectra.client.serving.queries import Query
 from fedspectra.client.serving.settings import ServingSettings
-from fedspectra.client.serving.state import StateFollower
+from fedspectra.client.serving.workers import run_workers
 from fedspectra.learning import create_initial_parameters, register_architecture
 from fedspectra.pki import layout
 from fedspectra.protocol.errors import ConfigurationError, InputError
@@ -34,13 +33,13 @@ PAYMENT = {"src": 5, "dst": 9, "amount": 5000.0, "timestamp": 1.71e9}
 
 
 async def run_server(config):
-    await server.ScoreServer(config).run(lambda _: asyncio.sleep(0))
+    await run_workers(config, lambda: None, lambda _: asyncio.sleep(0))
 
 
 @pytest.fixture
 def start_server(bank, monkeypatch, client):
     """Return a context manager that yields a session with a listening server."""
-    monkeypatch.setattr(server, "_RETRY_DELAY", 0.01)
+    monkeypatch.setattr(loading, "_RETRY_DELAY", 0.01)
     save_model_version(bank.directory / "state", bank.model_version)
     (token_path := bank.directory / "token").write_text("\ufeffsecret\r\n")
 
@@ -174,7 +173,7 @@ async def test_bad_requests_get_errors_that_name_the_cause(start_server):
 async def test_requests_beyond_the_queue_are_refused_and_the_others_answered(
     start_server, monkeypatch
 ):
-    monkeypatch.setattr(pool, "_MAX_QUEUED_QUERY_COUNT", 2)
+    monkeypatch.setattr(tasks, "_MAX_QUEUED_TASK_COUNT", 2)
     async with start_server() as session:
         await wait_for_reply(session, model_version=1)
         requests = (send_request(session, "/v1/accounts/5/score") for _ in range(100))
@@ -192,7 +191,9 @@ class FailingNetwork(TwoHopNetwork):
     error = None
 
 
-async def test_custom_network_is_served_and_its_error_reported(bank, start_server, monkeypatch):
+async def test_custom_network_is_served_and_its_error_reported(
+    bank, start_server, monkeypatch, caplog
+):
     register_architecture("failing", FailingNetwork)
     model = structs.replace(MODEL, architecture="failing")
     policy = structs.replace(bank.model_version.policy, model=model)
@@ -205,7 +206,7 @@ async def test_custom_network_is_served_and_its_error_reported(bank, start_serve
         with monkeypatch.context() as patch:
             patch.setattr(FailingNetwork, "error", KeyError("lost layer"))
             status, failure = await send_request(session, "/v1/payments/score", PAYMENT)
-        assert status == 500 and "lost layer" in failure["error"]
+        assert status == 500 and "log" in failure["error"] and "lost layer" in caplog.text
         await wait_for_reply(session, model_version=2)
 
     bank.deliver_part("transfers", pl.DataFrame([PAYMENT]))
@@ -213,17 +214,28 @@ async def test_custom_network_is_served_and_its_error_reported(bank, start_serve
     assert all([each["score"] for each in reply["scores"]] == expected for _, reply in replies)
 
 
-async def test_queued_queries_get_their_scores_after_the_pool_is_replaced(bank, start_server):
-    state = StateFollower(bank.directory / "state", bank.source).refresh_state()
-    scoring_pool = pool.ScoringPool(state.predictor, thread_count=3)
-    queries = [Query([], [row, row + 1]) for row in range(0, 400, 2)]
-    tasks = [asyncio.create_task(scoring_pool.score_query(each)) for each in queries]
-    await asyncio.sleep(0)
-    tasks[0].cancel()
-    scoring_pool.close()
+async def test_each_reply_has_the_scores_of_the_version_that_it_names(bank, start_server):
+    expected, replies, body = {}, [], {"account_ids": [*range(40)]}
 
-    scores = [score for pair in await asyncio.gather(*tasks[1:]) for score in pair]
-    assert scores == pytest.approx(bank.predict_scores()["score"][2:400].to_list(), 1e-5)
+    async def send_requests(session):
+        while True:
+            replies.append((await send_request(session, "/v1/scores", body))[1])
+
+    async with start_server() as session:
+        await wait_for_reply(session, model_version=1)
+        senders = [asyncio.create_task(send_requests(session)) for _ in range(8)]
+        for version in range(1, 5):
+            parameters = create_initial_parameters(MODEL, version - 1)
+            bank.model_version = replace(bank.model_version, version=version, parameters=parameters)
+            expected[version] = pytest.approx(bank.predict_scores()["score"][:40].to_list(), 1e-5)
+            VersionGate(bank.directory / "state").pin_version(bank.model_version)
+            await wait_for_reply(session, model_version=version)
+        for sender in senders:
+            sender.cancel()
+
+    assert len({reply["model_version"] for reply in replies}) > 1
+    for reply in replies:
+        assert [each["score"] for each in reply["scores"]] == expected[reply["model_version"]]
 
 
 async def test_ids_that_are_normalized_together_get_their_own_keys_and_errors():

@@ -1,12 +1,12 @@
-"""`fedspectra serve` as a real process, and the commands that it answers."""
+"""`fedspectra serve` as real processes, and the commands that it answers."""
 
 import json
 import os
+import re
 import signal
 import socket
 import subprocess
 import sys
-from pathlib import Path
 from urllib.error import URLError
 from urllib.request import ProxyHandler, Request, build_opener
 
@@ -49,11 +49,11 @@ class Server:
             return ""
 
     def read_scores(self):
-        """Return account 5's score on 40 connections."""
+        """Return account 5's score on 40 connections, which reach both workers."""
         return [json.loads(self.read_page("/v1/accounts/5/score"))["score"] for _ in range(40)]
 
-    def count_descriptors(self):
-        return len([*Path(f"/proc/{self.process.pid}/fd").iterdir()])
+    def list_workers(self):
+        return [*map(int, re.findall(r"Worker (\d+) is listening", self.log_path.read_text()))]
 
     def is_listening(self):
         host, port = self.address.split(":")
@@ -73,29 +73,27 @@ async def server(bank):
     with server.process:
         try:
             await wait_until(lambda: server.process.poll() or server.read_page("/readyz"))
-            assert server.process.poll() is None, server.log_path.read_text()
+            assert len(server.list_workers()) == 2, server.log_path.read_text()
             yield server
         finally:
             server.process.kill()
 
 
-async def test_server_owns_its_address_follows_parts_and_ends_their_threads(bank, server):
+async def test_workers_share_the_address_and_the_metrics_and_survive_a_kill(bank, server):
     expected = pytest.approx([bank.predict_scores()["score"][5]] * 40, rel=1e-5)
     assert server.read_scores() == expected
     assert 'count{route="/v1/accounts/{id}/score",status="200"} 40' in server.read_page("/metrics")
     assert "error: cannot listen on serving.listen" in server.run_command("serve").stderr
 
     (bank.directory / "token").write_text("valid only after a restart")
-    server.process.send_signal(signal.SIGSTOP)
-    server.process.send_signal(signal.SIGCONT)
+    os.kill(server.list_workers()[0], signal.SIGKILL)
+    await wait_until(lambda: 'failures_total{step="worker"} 1' in server.read_page("/metrics"))
     assert server.read_scores() == expected
-    descriptor_count = server.count_descriptors()
-    for _ in range(3):
-        bank.deliver_transfer(5, 9)
-        earlier, expected = expected, pytest.approx([bank.predict_scores()["score"][5]] * 40, 1e-5)
-        assert expected.expected != earlier
-        await wait_until(lambda scores=expected: server.read_scores() == scores)
-    await wait_until(lambda: server.count_descriptors() <= descriptor_count)
+    await wait_until(lambda: len(server.list_workers()) == 3)
+    bank.deliver_transfer(5, 9)
+    scores = [bank.predict_scores()["score"][5]] * 40
+    assert scores != expected
+    await wait_until(lambda: server.read_scores() == pytest.approx(scores, rel=1e-5))
 
     server.process.kill()
     await wait_until(lambda: not server.is_listening())

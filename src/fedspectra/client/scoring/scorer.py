@@ -9,23 +9,16 @@ import polars as pl
 from numpy.typing import NDArray
 
 from fedspectra.arrays import Float32Array, UInt64Array
-from fedspectra.client.account_keys import compute_requested_keys
+from fedspectra.client.account_keys import check_known_ids, compute_requested_keys
 from fedspectra.client.scoring.epochs import EpochStore
 from fedspectra.graph.version import Graph
 from fedspectra.learning.epoch import Epoch, fit_epoch
 from fedspectra.learning.examples import Examples
 from fedspectra.learning.inference import Predictor
 from fedspectra.learning.labels import AccountRows
-from fedspectra.protocol.errors import InputError
 from fedspectra.protocol.update import ModelVersion
 from fedspectra.tables import TableOptions
 from fedspectra.tables.keys import compute_node_keys
-
-_MAX_LISTED_ID_COUNT = 5
-
-
-class UnknownAccountError(InputError):
-    """A requested id is not in the bank's accounts table."""
 
 
 class AccountScorer:
@@ -109,15 +102,5 @@ def resolve_account_ids(
     """
     _, nodes = find_requested_nodes(graph, ids := [*account_ids], options)
     rows = np.where(nodes >= 0, graph.account_rows[nodes], -1).astype(np.int64)
-    check_account_rows(graph, ids, rows)
+    check_known_ids([ids[index] for index in np.flatnonzero(rows < 0).tolist()], graph.snapshot)
     return rows
-
-
-def check_account_rows(graph: Graph, ids: Sequence[str | int], rows: AccountRows) -> None:
-    """Raise `UnknownAccountError` if the row of any of `ids` is -1."""
-    if unknown_ids := [str(ids[index]).strip() for index in np.flatnonzero(rows < 0).tolist()]:
-        raise UnknownAccountError(
-            f"snapshot {graph.snapshot} of the accounts table lacks {len(unknown_ids)} of the "
-            f"requested ids: {', '.join(map(repr, unknown_ids[:_MAX_LISTED_ID_COUNT]))}. A "
-            "counterparty at another bank has no score."
-        )

@@ -1,7 +1,6 @@
 """HTTP/1.1 for small JSON bodies, on llhttp's parser.
 
-One event loop serves all connections. With aiohttp's server, 5,000 requests a second would leave it
-no time for anything else (journal/serving.md).
+aiohttp's server takes four times as long per request (journal/serving.md).
 """
 
 import asyncio
@@ -69,7 +68,9 @@ async def serve_http(
         tasks.add(task := asyncio.create_task(_serve_connection(handle_request, reader, writer)))
         task.add_done_callback(tasks.remove)
 
-    server = await asyncio.start_server(accept_connection, *address, ssl=context, backlog=_BACKLOG)
+    server = await asyncio.start_server(
+        accept_connection, *address, ssl=context, backlog=_BACKLOG, reuse_port=True
+    )
     try:
         yield
     finally:

@@ -1,4 +1,4 @@
-"""Finds the nodes of a request's ids as `find_requested_nodes` does, but in microseconds.
+"""The node keys of a request's ids, as `compute_requested_keys` gives them, but in microseconds.
 
 Most ids are spelled as `predict` prints them, which needs no DataFrame.
 """
@@ -8,7 +8,6 @@ import itertools
 import re
 from collections.abc import Sequence
 from contextlib import suppress
-from typing import NamedTuple
 
 import numpy as np
 import polars as pl
@@ -17,7 +16,6 @@ from numpy.typing import NDArray
 from fedspectra.arrays import UInt64Array
 from fedspectra.client.account_keys import compute_requested_keys
 from fedspectra.client.serving.schema import AccountId
-from fedspectra.graph.version import Graph
 from fedspectra.kernels.compilation import compile_kernel
 from fedspectra.kernels.hashing import mix_bits
 from fedspectra.protocol.errors import InputError
@@ -28,31 +26,12 @@ _PLAIN_ID = re.compile(r"[\w/:-]*", re.ASCII)
 """An ingest with exact matching leaves such an id as it is."""
 
 
-class FoundIds(NamedTuple):
-    """The key of each of `ids`, its node or -1, and its account row or -1."""
-
-    ids: Sequence[AccountId]
-    keys: list[int]
-    nodes: list[int]
-    rows: list[int]
-
-
-def find_ids(
-    graph: Graph, ids: Sequence[AccountId], normalized_keys: UInt64Array | None = None
-) -> FoundIds:
-    """Look `ids` up in `graph`. One that is no account as written has its `normalized_keys`."""
+def compute_written_keys(ids: Sequence[AccountId]) -> list[int]:
+    """Return the keys of `ids` if they are spelled as `predict` prints them."""
     texts = [str(each).strip().encode() for each in ids]
     offsets = np.array([0, *itertools.accumulate(map(len, texts))])
-    found = _find_keys(graph, ids, _compute_keys(offsets, np.frombuffer(b"".join(texts), np.uint8)))
-    if normalized_keys is None:
-        return found
-    keys = np.where(np.array(found.rows) >= 0, np.array(found.keys, np.uint64), normalized_keys)
-    return _find_keys(graph, ids, keys)
-
-
-def _find_keys(graph: Graph, ids: Sequence[AccountId], keys: UInt64Array) -> FoundIds:
-    nodes, get_row = graph.find_nodes(keys).tolist(), graph.account_rows.item
-    return FoundIds(ids, keys.tolist(), nodes, [get_row(n) if n >= 0 else -1 for n in nodes])
+    keys: list[int] = _compute_keys(offsets, np.frombuffer(b"".join(texts), np.uint8)).tolist()
+    return keys
 
 
 @compile_kernel
@@ -77,14 +56,12 @@ class IdNormalizer:
         self._waiting_ids: list[AccountId] = []
         self._last_batch: asyncio.Task[UInt64Array | None] | None = None
 
-    def is_needed(self, found: FoundIds) -> bool:
-        """Return whether an id that is no account as written may have another key in a file."""
-        return min(found.rows) < 0 and (
-            self._is_respelled or not _PLAIN_ID.fullmatch("".join(map(str, found.ids)))
-        )
+    def is_needed(self, ids: Sequence[AccountId]) -> bool:
+        """Return whether any of `ids` may have another key in a file than as written."""
+        return self._is_respelled or not _PLAIN_ID.fullmatch("".join(map(str, ids)))
 
     async def compute_keys(self, ids: Sequence[AccountId]) -> UInt64Array:
-        """Return the `normalized_keys` of `ids`, or raise `InputError` for an invalid one."""
+        """Return the keys that `ids` have in a file, or raise `InputError` for an invalid one."""
         if (start := len(self._waiting_ids)) == 0 or self._last_batch is None:
             self._last_batch = asyncio.create_task(self._normalize_batch(self._last_batch))
         self._waiting_ids += ids

@@ -1,60 +1,47 @@
 """The HTTP endpoints of `fedspectra serve`."""
 
-import asyncio
-import gc
 import hmac
 import logging
 import math
 import os
 import re
+import socket
 import ssl
-import sys
 import time
-from collections.abc import Awaitable, Callable, Sequence
-from contextlib import AsyncExitStack
-from functools import cache, partial
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Sequence
+from contextlib import AsyncExitStack, asynccontextmanager, contextmanager
+from datetime import UTC, datetime
+from functools import partial
 from http import HTTPStatus
 from pathlib import Path
-from typing import NoReturn
 
 import msgspec
-import numpy as np
-from prometheus_client import CollectorRegistry, Counter, Gauge, Histogram
+from prometheus_client import CollectorRegistry, Gauge
 from prometheus_client.exposition import choose_encoder
 
-from fedspectra.client.config import ClientConfig
-from fedspectra.client.scoring.scorer import UnknownAccountError, sum_fraud_classes
+from fedspectra.client.account_keys import UnknownAccountError, check_known_ids
 from fedspectra.client.serving import schema
+from fedspectra.client.serving.channels import NO_ACCOUNT, Channels, Status
 from fedspectra.client.serving.http import Request, Response, create_error_response, serve_http
-from fedspectra.client.serving.ids import FoundIds, IdNormalizer, find_ids
-from fedspectra.client.serving.keeper import MessageKeeper
-from fedspectra.client.serving.pool import ScoringPool
-from fedspectra.client.serving.queries import (
-    Query,
-    create_account_query,
-    create_payment_query,
-    list_payment_ids,
-)
+from fedspectra.client.serving.ids import IdNormalizer, compute_written_keys
+from fedspectra.client.serving.metrics import SharedMetrics
+from fedspectra.client.serving.schema import AccountId, AccountScore, Payment
 from fedspectra.client.serving.settings import ServingSettings
-from fedspectra.client.serving.state import ServingState, StateFollower
-from fedspectra.kernels.threads import get_thread_count
+from fedspectra.client.serving.tasks import Task, TaskSender
 from fedspectra.protocol.errors import (
     ConfigurationError,
     FedspectraError,
     InputError,
     UnavailableError,
-    unwrap_exception_group,
 )
+from fedspectra.tables import TableOptions
 
 logger = logging.getLogger(__name__)
 
-_POLL_INTERVAL = 0.1
-_RETRY_DELAY = 1.0
-_GIL_SWITCH_INTERVAL = 0.00005
-"""With Python's 5 ms, a thread that loads a new state delays each system call of a request."""
-_MAX_LARGE_QUERY_COUNT = 4
+_MAX_ATTEMPT_COUNT = 8
+_MAX_PAYMENT_DISTANCE_DAYS = 36_500
+"""A payment this far from the bank's window has its timestamp in another unit."""
 _ACCOUNT_ROUTE, _ACCOUNT_PATH = "/v1/accounts/{id}/score", re.compile("/v1/accounts/(.+)/score")
-_LATENCY_BOUNDS = (0.001, 0.0025, 0.005, 0.01, 0.025, 0.1, 0.5, 2.5)
 _ERROR_STATUSES: dict[type[Exception], HTTPStatus] = {
     UnknownAccountError: HTTPStatus.NOT_FOUND,
     InputError: HTTPStatus.BAD_REQUEST,
@@ -66,23 +53,22 @@ _ERROR_STATUSES: dict[type[Exception], HTTPStatus] = {
 
 
 class ScoreServer:
-    """Answers requests for the scores of the bank that `config` describes."""
+    """The worker `metrics.worker_index`. It has no graph, and gets its scores through `channels`.
 
-    def __init__(self, config: ClientConfig) -> None:
-        if config.serving is None:
-            raise ConfigurationError(
-                "the bank's TOML file has no [serving] table. Add one with "
-                'token_file = "PATH", a file that holds the bearer token.'
-            )
-        self._settings, self._options = config.serving, config.source
-        self._token = _read_token(Path(self._settings.token_file))
-        self._follower = StateFollower(config.state_directory, config.source)
-        self._normalizer = IdNormalizer(config.source)
-        self._state: ServingState | None = None
-        self._pool: ScoringPool | None = None
-        """That of `_state`."""
-        self._has_state, self._problem = asyncio.Event(), "the graph is still being loaded."
-        self._large_query_count = 0
+    `options` are those of the bank's files.
+    """
+
+    def __init__(
+        self,
+        settings: ServingSettings,
+        options: TableOptions,
+        token: bytes,
+        channels: Channels,
+        metrics: SharedMetrics,
+    ) -> None:
+        self._settings, self._options, self._token = settings, options, token
+        self._channels, self._sender = channels, TaskSender(channels, metrics.worker_index)
+        self._normalizer = IdNormalizer(options)
         self._routes: dict[str, tuple[bytes, Callable[[Request], Awaitable[Response]]]] = {
             _ACCOUNT_ROUTE: (b"GET", self._score_account),
             "/v1/scores": (b"POST", self._score_accounts),
@@ -92,76 +78,47 @@ class ScoreServer:
             "/healthz": (b"GET", self._answer_probe),
             "/readyz": (b"GET", self._answer_probe),
         }
-        self._create_metrics()
-
-    def _create_metrics(self) -> None:
-        self._registry = registry = CollectorRegistry()
-        latencies = Histogram(
-            "fedspectra_serving_request_seconds",
-            "Time to answer a request",
-            ["route", "status"],
-            registry=registry,
-            buckets=_LATENCY_BOUNDS,
-        )
-        self._get_latencies = cache(latencies.labels)
-        failures = Counter(
-            "fedspectra_serving_failures", "Failed steps", ["step"], registry=registry
-        )
-        self._failures = {step: failures.labels(step) for step in ("loading", "logging")}
+        self._metrics, self._registry = metrics, CollectorRegistry()
+        self._registry.register(metrics)
         for name in ("model_version", "data_age_seconds"):
-            gauge = Gauge(f"fedspectra_serving_{name}", f"{name} of a reply", registry=registry)
+            gauge = Gauge(
+                f"fedspectra_serving_{name}", f"{name} of a reply", registry=self._registry
+            )
             gauge.set_function(partial(self._get_reply_field, name))
 
-    async def run(self, serve_commands: Callable[[StateFollower], Awaitable[None]]) -> None:
-        """Serve until cancelled. Once there is a state, `serve_commands` runs too."""
-        self._append_to_log(b"")  # An unwritable log fails the start.
+    def check_settings(self) -> None:
+        """Raise `ConfigurationError` for an unusable log, certificate or address.
+
+        SO_REUSEPORT would hide that another server listens.
+        """
+        self._append_to_log(b"")
+        _create_tls_context(self._settings)
+        with self._translate_listen_errors():
+            host, port = self._settings.parse_address()
+            family, *_, address = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)[0]
+            with socket.socket(family) as probe:
+                probe.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+                probe.bind(address)
+
+    @contextmanager
+    def _translate_listen_errors(self) -> Iterator[None]:
+        try:
+            yield
+        except OSError as error:
+            raise ConfigurationError(
+                f"cannot listen on serving.listen {self._settings.listen}: {error}"
+            ) from error
+
+    @asynccontextmanager
+    async def accept_connections(self) -> AsyncIterator[None]:
+        """Listen within this context, on an address that the other workers share."""
+        compute_written_keys([0])  # Loads the kernel.
         address, context = self._settings.parse_address(), _create_tls_context(self._settings)
-        sys.setswitchinterval(_GIL_SWITCH_INTERVAL)
         async with AsyncExitStack() as stack:
-            stack.callback(self._replace_state, None)
-            try:
+            stack.enter_context(self._sender.receive_results())
+            with self._translate_listen_errors():
                 await stack.enter_async_context(serve_http(self._handle_request, address, context))
-            except OSError as error:
-                raise ConfigurationError(
-                    f"cannot listen on serving.listen {self._settings.listen}: {error}"
-                ) from error
-            with unwrap_exception_group():
-                async with asyncio.TaskGroup() as tasks:
-                    tasks.create_task(self._follow_state())
-                    await self._has_state.wait()
-                    gc.freeze()  # A full collection of the kernels' objects takes over 100 ms.
-                    logger.info("Serving scores on %s", self._settings.listen)
-                    await serve_commands(self._follower)
-
-    async def _follow_state(self) -> NoReturn:
-        """Load each new state. While that fails, the previous one answers."""
-        keeper = MessageKeeper()
-
-        def load_state() -> ServingState:
-            return keeper.add_messages(self._follower.refresh_state())
-
-        while True:
-            try:
-                self._replace_state(await asyncio.to_thread(load_state))
-            except Exception as error:  # A custom network can raise any type.
-                self._failures["loading"].inc()
-                if str(error) != self._problem:
-                    logger.warning("Cannot load the bank's state: %s", error)
-                self._problem = str(error)
-                await asyncio.sleep(_RETRY_DELAY)
-                continue
-            self._problem = ""
-            self._has_state.set()
-            await asyncio.sleep(0 if keeper.has_pending_nodes else _POLL_INTERVAL)
-
-    def _replace_state(self, state: ServingState | None) -> None:
-        earlier = self._pool
-        if not (state and earlier and earlier.predictor is state.predictor):
-            thread_count = self._settings.workers or get_thread_count()
-            self._pool = ScoringPool(state.predictor, thread_count) if state else None
-            if earlier:
-                earlier.close()
-        self._state = state
+            yield
 
     async def _handle_request(self, request: Request) -> Response:
         """Turn errors into JSON, and record the latency."""
@@ -174,10 +131,10 @@ class ScoreServer:
         except tuple(_ERROR_STATUSES) as error:
             status = next(code for kind, code in _ERROR_STATUSES.items() if isinstance(error, kind))
             response = create_error_response(status, str(error))
-        except Exception as error:  # A custom network can raise any type.
+        except Exception as error:
             logger.exception("Cannot answer a request for %s", route)
             response = create_error_response(HTTPStatus.INTERNAL_SERVER_ERROR, repr(error))
-        self._get_latencies(route, response.status.value).observe(time.perf_counter() - started_at)
+        self._metrics.record_request(route, response.status, time.perf_counter() - started_at)
         return response
 
     def _refuse_request(self, request: Request, route: str) -> Response | None:
@@ -206,26 +163,55 @@ class ScoreServer:
 
     async def _score_account(self, request: Request) -> Response:
         account_id = request.path.removeprefix("/v1/accounts/").removesuffix("/score")
-        state, found = await self._find_ids([account_id])
-        (result,) = await self._score_query(create_account_query(state.graph, found))
+        status, (score,) = await self._score_ids([account_id])
+        check_known_ids([account_id] * (score == NO_ACCOUNT), status.snapshot)
         return self._send_scores(
-            schema.AccountReply(account_id=account_id, score=result.score, **state.describe_reply())
+            schema.AccountReply(account_id=account_id, score=score, **status.describe_reply())
         )
 
     async def _score_accounts(self, request: Request) -> Response:
-        body = msgspec.json.decode(request.body, type=schema.ScoresRequest)
-        state, found = await self._find_ids(body.account_ids)
-        scores = await self._score_query(create_account_query(state.graph, found))
-        return self._send_scores(schema.ScoresReply(scores=scores, **state.describe_reply()))
+        ids = msgspec.json.decode(request.body, type=schema.ScoresRequest).account_ids
+        status, values = await self._score_ids(ids)
+        scores = [*map(AccountScore, ids, values)]
+        unknown_ids = [each.account_id for each in scores if each.score == NO_ACCOUNT]
+        check_known_ids(unknown_ids, status.snapshot)
+        return self._send_scores(schema.ScoresReply(scores=scores, **status.describe_reply()))
 
     async def _score_payment(self, request: Request) -> Response:
-        payment = msgspec.json.decode(request.body, type=schema.Payment)
-        state, found = await self._find_ids(list_payment_ids(payment, self._options))
-        query = create_payment_query(state.graph, found, state.window, payment, self._options)
-        scores = await self._score_query(query)
-        score = max([each.score for each in scores])
-        reply = schema.PaymentReply(score=score, scores=scores, **state.describe_reply())
+        payment = msgspec.json.decode(request.body, type=Payment)
+        if (amount := payment.amount) and amount < 0 and not self._options.negative_amounts:
+            raise InputError(f"amount is {amount}, but must not be negative. Swap src and dst.")
+        ids = [payment.src, payment.dst]
+        if self._options.columns.get("account_bank"):
+            banks = payment.src_bank, payment.dst_bank
+            ids = [f"{bank}/{i}" if bank else i for bank, i in zip(banks, ids, strict=True)]
+        status, values = await self._score_ids(ids, payment)
+        if (score := max(values)) == NO_ACCOUNT:
+            raise UnknownAccountError(
+                f"neither src {ids[0]!r} nor dst {ids[1]!r} is in snapshot {status.snapshot} of "
+                "the accounts table."
+            )
+        scores = [each for each in map(AccountScore, ids, values) if each.score != NO_ACCOUNT]
+        reply = schema.PaymentReply(score=score, scores=scores, **status.describe_reply())
         return self._send_scores(reply, payment)
+
+    async def _score_ids(
+        self, ids: Sequence[AccountId], payment: Payment | None = None
+    ) -> tuple[Status, list[float]]:
+        """Return the scores of `ids` in one state, with any `payment` between them."""
+        keys = file_keys = compute_written_keys(ids)
+        for _ in range(_MAX_ATTEMPT_COUNT):
+            status = self._get_status()
+            tasks = _create_tasks(keys, file_keys, payment, status)
+            if (scores := await self._sender.score_tasks(tasks, status.state_number)) is None:
+                continue
+            scores = scores if payment else scores[::2]
+            if file_keys is keys and NO_ACCOUNT in scores and self._normalizer.is_needed(ids):
+                file_keys = (await self._normalizer.compute_keys(ids)).tolist()
+                if file_keys != keys:
+                    continue
+            return status, scores
+        raise UnavailableError("the graph or the version changed during each attempt. Try again.")
 
     async def _describe_api(self, request: Request) -> Response:
         return Response(msgspec.json.encode(schema.create_openapi_description()))
@@ -237,48 +223,20 @@ class ScoreServer:
 
     async def _answer_probe(self, request: Request) -> Response:
         if request.path == "/readyz":
-            self._get_state()
+            self._get_status()
         return Response(b"ok\n", headers=b"Content-Type: text/plain\r\n")
 
-    def _get_state(self) -> ServingState:
-        if self._state is None:
-            raise UnavailableError(self._problem)
-        return self._state
+    def _get_status(self) -> Status:
+        if (status := self._channels.read_status()).state_number == 0:
+            raise UnavailableError(status.problem)
+        return status
 
     def _get_reply_field(self, name: str) -> float:
-        value = self._state.describe_reply()[name] if self._state else None
+        status = self._channels.read_status()
+        value = status.describe_reply()[name] if status.state_number else None
         return math.nan if value is None else float(value)
 
-    async def _find_ids(self, ids: Sequence[schema.AccountId]) -> tuple[ServingState, FoundIds]:
-        """Return the present state, and `ids` in its graph. The next `await` may replace it."""
-        found = find_ids(self._get_state().graph, ids)
-        if self._normalizer.is_needed(found):
-            keys = await self._normalizer.compute_keys(ids)
-            found = find_ids(self._get_state().graph, ids, keys)
-        return self._get_state(), found
-
-    async def _score_query(self, query: Query) -> list[schema.AccountScore]:
-        """Score a `query` of the present state."""
-        assert self._pool is not None
-        if self._pool.accepts_query(query):
-            scores = await self._pool.score_query(query)
-        else:
-            scores = await self._score_large_query(query)
-        return [*map(schema.AccountScore, query.account_ids, scores)]
-
-    async def _score_large_query(self, query: Query) -> list[float]:
-        """Score many accounts outside the pool, where they share the work on their partners."""
-        if (count := self._large_query_count) >= _MAX_LARGE_QUERY_COUNT:
-            raise UnavailableError(f"overloaded: {count} large requests are running. Try again.")
-        predict_probabilities = self._get_state().scorer.predictor.predict_probabilities
-        self._large_query_count += 1
-        try:
-            probabilities = await asyncio.to_thread(predict_probabilities, np.array(query.rows))
-        finally:
-            self._large_query_count -= 1
-        return [*map(float, sum_fraud_classes(probabilities))]
-
-    def _send_scores(self, reply: schema.Reply, payment: schema.Payment | None = None) -> Response:
+    def _send_scores(self, reply: schema.Reply, payment: Payment | None = None) -> Response:
         """Return the response with `reply`, after logging it. A full disk stops no payment."""
         if self._settings.log_file:
             try:
@@ -286,7 +244,7 @@ class ScoreServer:
                     msgspec.json.encode({"payment": payment, "reply": reply}) + b"\n"
                 )
             except ConfigurationError as error:
-                self._failures["logging"].inc()
+                self._metrics.record_failure("logging")
                 logger.error("%s", error)
         return Response(msgspec.json.encode(reply))
 
@@ -301,7 +259,36 @@ class ScoreServer:
             raise ConfigurationError(f"serving.log_file {name}: {error.strerror}.") from error
 
 
-def _read_token(path: Path) -> bytes:
+def _create_tasks(
+    keys: list[int], file_keys: list[int], payment: Payment | None, status: Status
+) -> list[Task]:
+    """Return the task of `payment`, or else one for each account."""
+    if payment is None:
+        return [(0, key, 0, other, 0, 0, 0) for key, other in zip(keys, file_keys, strict=True)]
+    has_amount = payment.amount is not None and "amount" in status.columns
+    amount = payment.amount or 0.0 if has_amount else math.nan
+    timestamp = _convert_timestamp(payment.timestamp, status)
+    timestamp = timestamp if "timestamp" in status.columns else math.nan
+    return [(1, keys[0], keys[1], file_keys[0], file_keys[1], timestamp, amount)]
+
+
+def _convert_timestamp(timestamp: datetime | float | None, status: Status) -> float:
+    """Return `timestamp` in the unit of the window, or else the window's end, or else NaN."""
+    end = status.window_end
+    if timestamp is None:
+        return math.nan if end is None else end
+    if isinstance(timestamp, datetime):
+        timestamp = timestamp.replace(tzinfo=timestamp.tzinfo or UTC).timestamp()
+    if end is not None and abs(timestamp - end) > _MAX_PAYMENT_DISTANCE_DAYS * status.day_length:
+        raise InputError(
+            f"timestamp is {timestamp:.0f}, but the bank's transfers end at {end:.0f}. Use "
+            "RFC 3339 or Unix seconds, or a step number if the transfers table has those."
+        )
+    return timestamp
+
+
+def read_token(path: Path) -> bytes:
+    """Return the bearer token in the file at `path`."""
     advice = f"Create it with `openssl rand -hex 32 > {path}`."
     try:
         token = path.read_text("utf-8-sig").strip()

@@ -1,11 +1,8 @@
 """Follows the graph and the model version that the bank's client has stored."""
 
 import threading
-import time
 from dataclasses import dataclass, replace
-from datetime import UTC, datetime
 from pathlib import Path
-from typing import Any
 
 import msgspec
 import numpy as np
@@ -17,9 +14,6 @@ from fedspectra.client.scored_graphs import ScoredGraphs
 from fedspectra.client.scoring.epochs import EpochStore
 from fedspectra.client.scoring.gate import VersionGate
 from fedspectra.client.scoring.scorer import AccountScorer
-from fedspectra.client.serving.ids import find_ids
-from fedspectra.client.serving.pool import load_pool_kernel
-from fedspectra.client.serving.queries import Query, score_queries
 from fedspectra.graph.version import Graph
 from fedspectra.learning.payments import PaymentPredictor
 from fedspectra.learning.window import Window, estimate_window
@@ -41,16 +35,6 @@ class ServingState:
     """It is another after each erasure."""
     delivered_at: float | None = None
     """The Unix time of the newest transfer file, if it is known."""
-
-    def describe_reply(self) -> dict[str, Any]:
-        """Return the fields of a `Reply` that is computed now."""
-        age = self.delivered_at and round(max(time.time() - self.delivered_at, 0.0), 3)
-        return {
-            "model_version": self.scorer.epoch.version,
-            "graph_version": self.graph.version,
-            "scored_at": datetime.now(UTC),
-            "data_age_seconds": age,
-        }
 
 
 class StateFollower:
@@ -111,19 +95,8 @@ class StateFollower:
         state = ServingState(
             graph, scorer, PaymentPredictor(scorer.predictor), estimate_window(graph), erasure_token
         )
-        self._warm_up_state(state)
+        if self.current is None:  # Loads the kernels of the commands.
+            rows = np.linspace(0, graph.account_count - 1, _WARM_UP_COUNT, dtype=np.int64)
+            scorer.score_rows(rows)
+            compute_requested_keys(graph.read_account_ids(rows[:1]).cast(pl.String), self._options)
         return state
-
-    def _warm_up_state(self, state: ServingState) -> None:
-        """Build the graph's indexes and load the kernels, which no request should wait for."""
-        graph, options = state.graph, self._options
-        rows = np.linspace(0, graph.account_count - 1, _WARM_UP_COUNT, dtype=np.int64)
-        ids = graph.read_account_ids(rows[:1]).cast(pl.String)
-        find_ids(graph, ids.to_list())
-        load_pool_kernel(state.predictor)
-        if self.current is None or state.predictor.weights is None:
-            payment_nodes = graph.account_nodes[0], graph.node_count
-            score_queries(state.predictor, [Query([], [0], payment_nodes)])
-        if self.current is None:
-            state.scorer.score_rows(rows)
-            compute_requested_keys(ids, options)

@@ -33,6 +33,15 @@ class Lookup(NamedTuple):
     missing_keys: NDArray[np.uint64]
 
 
+class NodeLookup(NamedTuple):
+    """The argument of `find_node`: the tables of a snapshot's nodes and of those of its overlay."""
+
+    stored: Buckets
+    stored_count: int
+    """Later snapshots share `stored`, and add nodes from this index up."""
+    added: Buckets
+
+
 class NodeTable:
     """Numbers keys in order of first appearance.
 
@@ -64,6 +73,10 @@ class NodeTable:
         nodes = np.empty(len(keys), np.uint32)
         run_in_parallel(_find_nodes, len(keys), keys, self._buckets, nodes, chunk_size=1 << 18)
         return nodes
+
+    def create_lookup(self, node_count: int, added: "NodeTable") -> NodeLookup:
+        """Return the lookup of the first `node_count` nodes, which those of `added` follow."""
+        return NodeLookup(self._buckets, node_count, added._buckets)
 
     def find_codes(self, codes: NDArray[np.uint64]) -> Lookup:
         """Look up the keys of id codes, on this thread."""
@@ -131,6 +144,16 @@ def _find_key(key: np.uint64, buckets: Buckets) -> tuple[np.uint64, np.uint32]:
         if count < _SLOT_COUNT:
             return bucket, np.uint32(MISSING)
         bucket = _get_next_bucket(bucket, buckets)
+
+
+@compile_kernel
+def find_node(lookup: NodeLookup, key: np.uint64) -> int:
+    """Return the node of `key`, or -1."""
+    node = np.int64(_find_key(key, lookup.stored)[1])
+    if node >= lookup.stored_count:
+        node = np.int64(_find_key(key, lookup.added)[1])
+        node = np.int64(-1) if node == MISSING else node + lookup.stored_count
+    return int(node)
 
 
 @compile_kernel
