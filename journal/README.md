@@ -36,6 +36,7 @@ later one replaced. [Targets](targets.md) has each target beside its measurement
 - [One class per stream statistic, and a daily cycle in place of the calendar](stream-measures.md)
 - [Weak, lasting and intermittent faults in a bank's own table](weak-faults.md)
 - [What a bank's own table adds beside matching](own-table.md)
+- [False alarms of a bank's own table](false-alarms.md)
 - [Scoring a corrected period again](stream-revisions.md)
 - [What the stream's fixes cost, and what stays open](stream-rules-3.md)
 - [A trusted export that does not fit the page cache](trusted-export.md)
