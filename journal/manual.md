@@ -29,9 +29,10 @@ processes. A bank that repeated a third of its rows was flagged in its first fau
 No command gave a wrong answer. The bank guide did not say that its first wait lasts until a quorum has reported, and several errors
 told a bank to run the operator's commands.
 
-## Figures that left the manual
+## Earlier figures
 
-These were measured on 0.2.
+These were measured on 0.2. On f4a7bf97, the table's figures for fedspectra came within 0.002 of these. The manual now also has the trees' figures
+for random banks and for the uncut graph, which it had omitted, and in which they win on tolokers. Coauthor-CS was stopped after 25 minutes on one core.
 
 - Replacing a replica's key paused commits for 1.1 to 1.9 s in five runs ([method](key-replacement.md#measurements)), and once for 19 s beside a partition.
 - With 1,000 banks and a year of versions, the dashboard's overview took 0.2 s and a bank's page 1.1 s. Eight scripts that requested pages slowed a round from 1.9 to 2.0 s
