@@ -24,8 +24,8 @@ _MIN_LIMIT = 64 << 10
 _FIXED_LIMIT = 256 << 20
 _TRANSFER_TIMEOUT = 10.0
 _CLEAR_TIMEOUT_SHARE = 0.1
-"""On a clear link, a bank's transfer stops counting after this share of its timeout. That bank is
-slow or lost, and the banks of a lost site would otherwise fill the window."""
+"""On a link that stays clear, a bank's transfer stops counting after this share of its timeout.
+That bank is slow or lost, and the banks of a lost site would otherwise fill the window."""
 _IDLE_PERIOD = 1.0
 _FAST_GAIN = 1.0
 _CAUTIOUS_GAIN = 0.2
@@ -61,7 +61,7 @@ class TransferWindow:
         self._active: dict[str, tuple[int, asyncio.Handle, float]] = {}
         """The size, the timer, and the time from which a clear link does not wait for it."""
         self._gain = _FAST_GAIN
-        self._used_at = -math.inf
+        self._used_at = self._delayed_at = -math.inf
 
     def start_round(self) -> None:
         """Let a large consortium's next burst begin with half of the previous round's peak.
@@ -101,8 +101,10 @@ class TransferWindow:
         self._gain = (clear_gain, 0.0, -_BACKOFF_GAIN)[state]
         if not self.waiters:  # The link may slow down before the next burst.
             self.limit = min(self.limit, max(self._initial_limit, 2 * self.active_bytes))
-        if state is LinkState.CLEAR and self.waiters and self._is_bank_traffic:
-            now = time.monotonic()
+        now = time.monotonic()
+        if state is not LinkState.CLEAR:
+            self._delayed_at = now
+        if self.waiters and self._is_bank_traffic and now - self._delayed_at > _IDLE_PERIOD:
             for name in [name for name, each in self._active.items() if each[2] < now]:
                 self._remove_transfer(name)
         if state is LinkState.CLEAR and (self.waiters or not is_limited):
