@@ -10,7 +10,7 @@ import torch
 from fedspectra.arrays import Float32Array, UInt32Array
 from fedspectra.graph.index.node_set import list_distinct_nodes
 from fedspectra.kernels.compilation import compile_kernel
-from fedspectra.kernels.gather import allocate_records
+from fedspectra.kernels.gather import allocate_records, gather_values
 from fedspectra.kernels.memory import PREFETCH_DISTANCE, prefetch
 from fedspectra.kernels.threads import is_parallel, run_in_parallel
 from fedspectra.learning.fused import STATE_WORD_COUNT, create_weights, encode_nodes, score_nodes
@@ -81,15 +81,37 @@ class MessageTable:
         self._partner_records = builder.create_partner_table(capacity)
         if capacity:
             self._builder = builder.with_partner_table(self._partner_records)
-        self._filled_count = 0
+        self._filled_count = self._scored_count = self._completed_revision = 0
+        self._states = np.empty((0, STATE_WORD_COUNT), np.uint32)
+        """Of each node that has a message, from `keep_states` until the end of `fill_scores`."""
+        self._probabilities = np.empty((0, builder.shape.class_count), np.float32)
+        """Of each node, from `fill_scores`. They are 0 if it has none, or has changed since."""
 
     @property
     def keeps_messages(self) -> bool:
         return len(self._messages) > 0
 
-    def has_room_for_successor(self, partner_table_count: int = 1) -> bool:
-        """Return whether two tables fit, if `partner_table_count` of them have partner records."""
-        word_count = 2 * (self._messages.shape[1] + 1) + partner_table_count * PARTNER_WORD_COUNT
+    @property
+    def keeps_states(self) -> bool:
+        """Whether `fill_scores` has work to do."""
+        return len(self._states) > 0
+
+    def keep_states(self) -> None:
+        """Prepare a new table for `fill_scores`, if that fits beside the table before it."""
+        class_count = self._probabilities.shape[1]
+        if self._weights and self.has_room_for_successor(2, STATE_WORD_COUNT + class_count):
+            self._states = np.empty((len(self._messages), STATE_WORD_COUNT), np.uint32)
+            self._probabilities = np.zeros((len(self._messages), class_count), np.float32)
+
+    def free_states(self) -> None:
+        self._states = self._states[:0].copy()
+
+    def has_room_for_successor(self, partner_table_count: int = 1, word_count: int = 0) -> bool:
+        """Return whether two tables fit, if `partner_table_count` of them have partner records.
+
+        `word_count` further words per node must fit too.
+        """
+        word_count += 2 * (self._messages.shape[1] + 1) + partner_table_count * PARTNER_WORD_COUNT
         graph = self._builder.graph
         return self.keeps_messages and graph.has_spare_memory(
             _WORD_SIZE * word_count * graph.node_count
@@ -128,6 +150,7 @@ class MessageTable:
         self.revision += 1
         if self.keeps_messages:
             self._revisions[changed_nodes] = 0
+            self._probabilities[changed_nodes[: len(self._probabilities)]] = 0
             self._describe_nodes(changed_nodes)
         return True
 
@@ -135,23 +158,44 @@ class MessageTable:
         """Encode the next nodes that have no message, and return whether none remains.
 
         It visits the nodes in ascending order, which reads the index and the features sequentially.
-        Each call encodes at least one chunk, and no further one once `is_interrupted`.
         """
-        first, node_count = self._filled_count, self._builder.graph.node_count
 
-        def fill_chunk(start: int, stop: int) -> int | None:
-            if start and is_interrupted():
-                return start
-            nodes = (
-                first + start + np.flatnonzero(self._revisions[first + start : first + stop] == 0)
-            )
-            self._encode_nodes(nodes.astype(np.uint32), 1, are_targets=False)
-            return None
+        def encode_chunk(start: int, stop: int) -> None:
+            self._encode_nodes(self._list_nodes_without_message(start, stop), 1, are_targets=False)
 
-        count = min(node_count - first, _FILLED_BATCH_COUNT * BATCH_SIZE)
-        skipped = run_in_parallel(fill_chunk, count, chunk_size=BATCH_SIZE)
-        self._filled_count += min(filter(None, skipped), default=count)
+        node_count = self._builder.graph.node_count
+        self._filled_count = _visit_nodes(
+            encode_chunk, self._filled_count, node_count, is_interrupted
+        )
         return self._filled_count == node_count
+
+    def fill_scores(self, is_interrupted: Callable[[], bool]) -> None:
+        """Score the next accounts in ascending order from their states. The last step frees those.
+
+        A pass in any other order would encode each account again, and read the index at random.
+        """
+        graph = self._builder.graph
+        if self._completed_revision != self.revision:
+            self.encode_messages(self._list_nodes_without_message(0, graph.node_count))
+            self._completed_revision = self.revision
+
+        def score_chunk(start: int, stop: int) -> None:
+            nodes = (start + np.flatnonzero(graph.account_rows[start:stop] >= 0)).astype(np.uint32)
+            sample = self._builder.sample_stored_transfers(nodes)
+            logits = self._compute_logits(
+                _Targets(nodes, sample, gather_values(self._states, nodes))
+            )
+            rows = graph.account_rows[nodes].astype(np.int64)
+            self._probabilities[nodes] = self.predictor.convert_logits(logits, rows)
+
+        self._scored_count = _visit_nodes(
+            score_chunk, self._scored_count, graph.node_count, is_interrupted
+        )
+        if self._scored_count == graph.node_count:
+            self.free_states()
+
+    def _list_nodes_without_message(self, start: int, stop: int) -> UInt32Array:
+        return (start + np.flatnonzero(self._revisions[start:stop] == 0)).astype(np.uint32)
 
     def predict_probabilities(self, rows: AccountRows, min_revision: int = 0) -> Float32Array:
         """Return the [row, class] probabilities of the distinct account `rows`.
@@ -159,10 +203,18 @@ class MessageTable:
         The accounts themselves are always encoded from the present graph, and so is a partner whose
         message is from before `min_revision`. With `revision`, the result is that of `predictor`.
         By default it is too if that takes little work. Otherwise a partner's message may lack the
-        changes of that partner's own partners.
+        changes of that partner's own partners. With 1, a result of `fill_scores` is used again.
         """
         if not self.keeps_messages or len(rows) == 0:
             return self.predictor.predict_probabilities(rows)
+        if min_revision != 1 or len(self._probabilities) == 0:
+            return self._compute_probabilities(rows, min_revision)
+        probabilities = gather_values(self._probabilities, self._builder.graph.account_nodes[rows])
+        if len(missing := np.flatnonzero(~probabilities.any(axis=1))):
+            probabilities[missing] = self._compute_probabilities(rows[missing], min_revision)
+        return probabilities
+
+    def _compute_probabilities(self, rows: AccountRows, min_revision: int) -> Float32Array:
         nodes, required = self._builder.graph.account_nodes[rows], min_revision or self.revision
         chunks = run_in_parallel(
             lambda start, stop: self._encode_nodes(nodes[start:stop], required, are_targets=True),
@@ -212,7 +264,7 @@ class MessageTable:
 
         Another thread may be reading the others. The result has state records if `are_targets`.
         """
-        builder, count = self._builder, len(nodes) * are_targets
+        builder, count = self._builder, len(nodes) * (are_targets or self.keeps_states)
         sample, spare_index = builder.sample_stored_transfers(nodes), len(self._revisions) - 1
         indices = np.where(self._revisions.take(nodes) < min_revision, nodes, spare_index)
         if self._weights:
@@ -220,6 +272,8 @@ class MessageTable:
             encode_nodes(
                 builder.tables, self._weights, nodes, sample, self._messages, indices, records
             )
+            if self.keeps_states:
+                _scatter_records(records, indices, self._states)
         else:
             inputs, label_sets = builder.build_sampled_inputs(nodes, sample)
             states = self.predictor.network.encode(torch.from_numpy(inputs)).contiguous().numpy()
@@ -242,6 +296,36 @@ class MessageTable:
         block = self._builder.build_block(nodes, sample, edges, np.arange(len(sources)), labels)
         states = read_states(records, np.arange(len(nodes), dtype=np.uint32), self._state_size, 0)
         return network.classify(network.propagate(0, sources, states, block)).numpy()
+
+
+def _visit_nodes(
+    visit: Callable[[int, int], None],
+    first: int,
+    node_count: int,
+    is_interrupted: Callable[[], bool],
+) -> int:
+    """Call `visit(start, stop)` for the next chunks of nodes, and return where to continue.
+
+    It visits at least one chunk, and no further one once `is_interrupted`.
+    """
+
+    def visit_chunk(start: int, stop: int) -> int | None:
+        if start and is_interrupted():
+            return start
+        visit(first + start, first + stop)
+        return None
+
+    count = min(node_count - first, _FILLED_BATCH_COUNT * BATCH_SIZE)
+    skipped = run_in_parallel(visit_chunk, count, chunk_size=BATCH_SIZE)
+    return first + min(filter(None, skipped), default=count)
+
+
+@compile_kernel
+def _scatter_records(records: UInt32Array, indices: UInt32Array, table: UInt32Array) -> None:
+    """Write `table[indices] = records`, whose page faults would otherwise hold the GIL."""
+    for row, index in enumerate(indices):
+        for word in range(records.shape[1]):
+            table[index, word] = records[row, word]
 
 
 @compile_kernel

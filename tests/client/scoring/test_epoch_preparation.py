@@ -61,7 +61,11 @@ def test_each_part_has_the_exact_scores_of_its_version_throughout_the_change(
     check_final_scores(bank)
 
 
-def test_pass_after_the_preparation_encodes_no_partner(bank, monkeypatch):
+@pytest.mark.parametrize(("spare_bytes_per_node", "expected_counts"), [(300, {0}), (1000, set())])
+def test_pass_after_the_preparation_encodes_no_partner_and_with_spare_memory_no_account(
+    bank, monkeypatch, spare_bytes_per_node, expected_counts
+):
+    limit_memory(bank, monkeypatch, spare_bytes_per_node)
     change_version(bank)
     while not bank.publish_once():
         pass
@@ -73,7 +77,25 @@ def test_pass_after_the_preparation_encodes_no_partner(bank, monkeypatch):
 
     monkeypatch.setattr(messages.MessageTable, "_encode_nodes", count_partners)
     check_final_scores(bank)
-    assert set(partner_counts) == {0}
+    assert set(partner_counts) == expected_counts
+
+
+@pytest.mark.parametrize("step_count", range(1, 14, 2))
+def test_pass_never_publishes_an_accounts_score_from_before_its_last_part(bank, step_count):
+    change_version(bank)
+    for _ in range(step_count):
+        bank.publish_once()
+    bank.deliver_transfer(5, 590)
+    expected = bank.predict_scores()["score"]
+
+    frames = []
+    while bank.publisher.is_due(bank.model_version):
+        frames += bank.publish_once()
+
+    scores = pl.concat(frames).filter(pl.col("account_id").is_in([5, 590]), model_version=2)
+    assert len(scores) >= 2
+    np.testing.assert_allclose(scores["score"], expected[scores["account_id"]], 1e-4)
+    check_final_scores(bank)
 
 
 def list_versions_until_idle(bank):

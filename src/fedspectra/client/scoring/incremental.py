@@ -41,6 +41,11 @@ class IncrementalScorer:
         return self._table.revision
 
     @property
+    def is_preparing(self) -> bool:
+        """Whether `prepare_epoch` has another step."""
+        return self.next_epoch is not None or self._table.keeps_states
+
+    @property
     def batch_size(self) -> int:
         """The accounts per batch of `score_batches` at which little work is repeated."""
         return BATCH_SIZE if self._table.keeps_messages else 8 * BATCH_SIZE
@@ -76,13 +81,19 @@ class IncrementalScorer:
     def schedule_epoch(self, epoch: Epoch) -> None:
         """Make `epoch` the next one, in place of any other."""
         self.next_epoch, self._next_table = epoch, None
+        self._table.free_states()
 
     def prepare_epoch(self, is_interrupted: Callable[[], bool]) -> None:
-        """Take one step toward `next_epoch`. The last step makes it `epoch`."""
-        assert self.next_epoch is not None
-        if self._next_table is None:
+        """Encode the nodes of `next_epoch`, make it `epoch`, then score its accounts for the pass.
+
+        Each call takes one step, for as long as `is_preparing`.
+        """
+        if self.next_epoch is None:
+            self._table.fill_scores(is_interrupted)
+        elif self._next_table is None:
             self._table.make_room_for_successor()
             self._next_table = self._create_table(self.next_epoch)
+            self._next_table.keep_states()
         elif self._next_table.fill_messages(is_interrupted):
             self.epoch, self._table = self.next_epoch, self._next_table
             self.next_epoch = self._next_table = None

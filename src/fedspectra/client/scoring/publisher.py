@@ -263,7 +263,7 @@ class ScorePublisher:
             return self._has_urgent_work() and time.monotonic() >= yields_at
 
         while current.remaining_shard_count:
-            if self._scorer.next_epoch:
+            if self._scorer.is_preparing:
                 self._scorer.prepare_epoch(is_interrupted)
             else:
                 self._publish_shards(is_interrupted)

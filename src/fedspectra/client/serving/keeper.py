@@ -17,7 +17,7 @@ from fedspectra.learning.messages import MessageTable
 from fedspectra.learning.payments import PaymentPredictor
 
 _MIN_NODE_COUNT = 1 << 19
-_BYTES_PER_NODE = 264 + 200
+_BYTES_PER_NODE = 372 + 200
 """The tables of the client's live scores, and two more of messages and one of partner records."""
 _STEP_NODE_COUNT = 1 << 16
 _CORE_SHARE = 1 / 4
