@@ -57,9 +57,11 @@ class MessageTable:
     state, 64 bytes under the default model. It is stamped with the `revision` of the graph that it
     was computed from. Without the memory for them, or with a network of several hops, no message
     is kept. Threads may call `predict_probabilities` at once with the same `min_revision`.
+
+    With `is_deferred`, the constructor leaves its pass over the nodes to `fill_partner_records`.
     """
 
-    def __init__(self, predictor: Predictor) -> None:
+    def __init__(self, predictor: Predictor, *, is_deferred: bool = False) -> None:
         self.predictor, self.revision = predictor, 1
         self._builder = builder = predictor.builder
         graph, network = builder.graph, predictor.network
@@ -78,14 +80,21 @@ class MessageTable:
         self._revisions = np.zeros(len(self._messages), np.uint32)
         """Of each node's message, or 0 if it has none. The last row receives unused messages."""
         capacity = get_capacity(word_count + 1 + PARTNER_WORD_COUNT)
-        self._partner_records = builder.create_partner_table(capacity)
-        if capacity:
-            self._builder = builder.with_partner_table(self._partner_records)
-        self._filled_count = self._scored_count = self._completed_revision = 0
+        self._partner_records = allocate_records(capacity, PARTNER_WORD_COUNT)
+        self._described_count = self._filled_count = self._scored_count = (
+            self._completed_revision
+        ) = 0
         self._states = np.empty((0, STATE_WORD_COUNT), np.uint32)
         """Of each node that has a message, from `keep_states` until the end of `fill_scores`."""
         self._probabilities = np.empty((0, builder.shape.class_count), np.float32)
         """Of each node, from `fill_scores`. They are 0 if it has none, or has changed since."""
+        while not is_deferred and not self.has_partner_records:
+            self.fill_partner_records(lambda: False)
+
+    @property
+    def has_partner_records(self) -> bool:
+        """Whether `fill_partner_records` has ended, or has no memory."""
+        return self._described_count >= len(self._partner_records)
 
     @property
     def keeps_messages(self) -> bool:
@@ -154,6 +163,21 @@ class MessageTable:
             self._describe_nodes(changed_nodes)
         return True
 
+    def fill_partner_records(self, is_interrupted: Callable[[], bool]) -> None:
+        """Describe the next nodes as partners. After the last step, encoding is faster."""
+        tables, records = self._builder.tables, self._partner_records
+
+        def describe_chunk(start: int, stop: int) -> None:
+            describe_partners(tables, np.arange(start, stop, dtype=np.uint32), records[start:stop])
+
+        node_count = self._builder.graph.node_count
+        self._described_count = _visit_nodes(
+            describe_chunk, self._described_count, node_count, is_interrupted, 8 * BATCH_SIZE
+        )
+        if self._described_count == node_count:
+            self._described_count = len(records)  # `advance_graph` describes later nodes.
+            self._builder = self._builder.with_partner_table(records)
+
     def fill_messages(self, is_interrupted: Callable[[], bool]) -> bool:
         """Encode the next nodes that have no message, and return whether none remains.
 
@@ -165,7 +189,7 @@ class MessageTable:
 
         node_count = self._builder.graph.node_count
         self._filled_count = _visit_nodes(
-            encode_chunk, self._filled_count, node_count, is_interrupted
+            encode_chunk, self._filled_count, node_count, is_interrupted, BATCH_SIZE
         )
         return self._filled_count == node_count
 
@@ -189,7 +213,7 @@ class MessageTable:
             self._probabilities[nodes] = self.predictor.convert_logits(logits, rows)
 
         self._scored_count = _visit_nodes(
-            score_chunk, self._scored_count, graph.node_count, is_interrupted
+            score_chunk, self._scored_count, graph.node_count, is_interrupted, BATCH_SIZE
         )
         if self._scored_count == graph.node_count:
             self.free_states()
@@ -235,7 +259,7 @@ class MessageTable:
         return get_chunk_size(self._builder, sys.maxsize if is_parallel() else node_count)
 
     def _describe_nodes(self, nodes: UInt32Array) -> None:
-        """Update the partner records of `nodes`, and let the builder read all of them."""
+        """Update the partner records of `nodes`, and let the builder read a complete table."""
         if len(self._partner_records) == 0:
             return
 
@@ -245,7 +269,8 @@ class MessageTable:
             self._partner_records[nodes[start:stop]] = records
 
         run_in_parallel(write_records, len(nodes), chunk_size=1 << 14)
-        self._builder = self._builder.with_partner_table(self._partner_records)
+        if self.has_partner_records:
+            self._builder = self._builder.with_partner_table(self._partner_records)
 
     def _find_outdated_partners(self, chunks: list[_Targets], min_revision: int) -> UInt32Array:
         def filter_partners(index: int, _: int) -> UInt32Array:
@@ -303,6 +328,7 @@ def _visit_nodes(
     first: int,
     node_count: int,
     is_interrupted: Callable[[], bool],
+    chunk_size: int,
 ) -> int:
     """Call `visit(start, stop)` for the next chunks of nodes, and return where to continue.
 
@@ -315,8 +341,8 @@ def _visit_nodes(
         visit(first + start, first + stop)
         return None
 
-    count = min(node_count - first, _FILLED_BATCH_COUNT * BATCH_SIZE)
-    skipped = run_in_parallel(visit_chunk, count, chunk_size=BATCH_SIZE)
+    count = min(node_count - first, _FILLED_BATCH_COUNT * chunk_size)
+    skipped = run_in_parallel(visit_chunk, count, chunk_size=chunk_size)
     return first + min(filter(None, skipped), default=count)
 
 

@@ -92,8 +92,10 @@ class IncrementalScorer:
             self._table.fill_scores(is_interrupted)
         elif self._next_table is None:
             self._table.make_room_for_successor()
-            self._next_table = self._create_table(self.next_epoch)
+            self._next_table = self._create_table(self.next_epoch, is_deferred=True)
             self._next_table.keep_states()
+        elif not self._next_table.has_partner_records:
+            self._next_table.fill_partner_records(is_interrupted)
         elif self._next_table.fill_messages(is_interrupted):
             self.epoch, self._table = self.next_epoch, self._next_table
             self.next_epoch = self._next_table = None
@@ -124,7 +126,8 @@ class IncrementalScorer:
         account_ids = self.graph.read_account_ids(np.concatenate(batches[:count]))
         return create_score_frame(account_ids, probabilities, self.epoch), count
 
-    def _create_table(self, epoch: Epoch) -> MessageTable:
+    def _create_table(self, epoch: Epoch, *, is_deferred: bool = False) -> MessageTable:
         return MessageTable(
-            epoch.create_predictor(self.graph, self._examples, self._state_directory)
+            epoch.create_predictor(self.graph, self._examples, self._state_directory),
+            is_deferred=is_deferred,
         )

@@ -30,7 +30,7 @@ logger = logging.getLogger(__name__)
 
 _FILE_ROW_COUNT = 1 << 18
 _PASS_FILE_ROW_COUNT = 1 << 19
-_MAX_OFFER_SECONDS = 1.0
+_MAX_OFFER_SECONDS = 3.0
 """The longest that an ingest waits for the scores of its new rows."""
 _MAX_PASS_DELAY = 5.0
 """A pass that has waited this many seconds runs for `_MIN_PASS_SHARE` of them without yielding."""

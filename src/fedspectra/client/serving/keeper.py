@@ -19,7 +19,7 @@ from fedspectra.learning.payments import PaymentPredictor
 _MIN_NODE_COUNT = 1 << 19
 _BYTES_PER_NODE = 372 + 200
 """The tables of the client's live scores, and two more of messages and one of partner records."""
-_STEP_NODE_COUNT = 1 << 16
+_STEP_NODE_COUNT, _STEP_SECONDS = 1 << 16, 0.1
 _CORE_SHARE = 1 / 4
 _MAX_TABLE_AGE = 600.0
 """Seconds after which the table of an unchanged epoch is replaced, if the graph has changed."""
@@ -29,7 +29,8 @@ class _EpochMessages:
     """The messages of the epoch of `state`, which follow the graph. Some may still be pending."""
 
     def __init__(self, state: ServingState) -> None:
-        self.table, self.created_at = MessageTable(state.scorer.predictor), time.monotonic()
+        self.table = MessageTable(state.scorer.predictor, is_deferred=True)
+        self.created_at = time.monotonic()
         self.pending_nodes = np.arange(state.graph.node_count, dtype=np.uint32)
         self._set_state(state, state.scorer)
 
@@ -58,7 +59,11 @@ class _EpochMessages:
         )
 
     def encode_pending_nodes(self) -> None:
-        """Take one step of about 0.1 s."""
+        """Take one step of about `_STEP_SECONDS`."""
+        if not self.table.has_partner_records:
+            deadline = time.monotonic() + _STEP_SECONDS
+            self.table.fill_partner_records(lambda: time.monotonic() > deadline)
+            return
         nodes, self.pending_nodes = np.split(self.pending_nodes, [_STEP_NODE_COUNT])
         self.table.encode_messages(nodes)
         if len(self.pending_nodes) == 0:

@@ -149,19 +149,15 @@ class InputBuilder:
         )
         return builder
 
-    def create_partner_table(self, capacity: int | None = None) -> NDArray[np.uint32]:
-        """Return what each node contributes to the inputs of its partners, in one cache line.
-
-        The table has `capacity` rows, by default one per node.
-        """
-        node_count = self.graph.node_count
-        records = allocate_records(node_count if capacity is None else capacity, PARTNER_WORD_COUNT)
+    def create_partner_table(self) -> NDArray[np.uint32]:
+        """Return what each node contributes to the inputs of its partners, in one cache line."""
+        records = allocate_records(self.graph.node_count, PARTNER_WORD_COUNT)
 
         def write_records(start: int, stop: int) -> None:
             nodes = np.arange(start, stop, dtype=np.uint32)
             describe_partners(self.tables, nodes, records[start:stop])
 
-        run_in_parallel(write_records, min(len(records), node_count), chunk_size=1 << 15)
+        run_in_parallel(write_records, len(records), chunk_size=1 << 15)
         return records
 
     def with_partner_table(self, records: NDArray[np.uint32]) -> "InputBuilder":
