@@ -17,7 +17,6 @@ from fedspectra.client.scoring.directory import SHARD_COUNT
 
 CLIENT_SETTINGS = 'output.scores = "scores"'
 _TIMEOUT = 600
-_PASS_MESSAGE = "Published the scores of all accounts"
 _EVENT_SCHEMA = {"stage": pl.String, "at": pl.Float64, "seconds": pl.Float64, "version": pl.Int64}
 
 
@@ -49,12 +48,6 @@ class RunningBank:
 
     def read_position(self) -> int:
         return get_position(max(self.list_score_files()))
-
-    def wait_for_pass(self) -> None:
-        """Wait until the next pass over all accounts has ended."""
-        path = self.directory / "client.log"
-        count = path.read_text().count(_PASS_MESSAGE)
-        self.wait_until(lambda: path.read_text().count(_PASS_MESSAGE) > count)
 
     def time_pass(self, version: int, started_at: float) -> None:
         """Wait until every account has a score of `version` or later."""

@@ -30,6 +30,7 @@ _RATES = (1000, 5000, 10_000)
 _TARGET_RATE = 5000
 _SECONDS_PER_RATE = 5
 _CHECKED_COUNT = 1000
+_IDLE_CPU_PERCENT = 10
 _TOKEN = b"benchmark"
 _REQUEST = (
     b"POST /v1/payments/score HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %b\r\n"
@@ -38,29 +39,36 @@ _REQUEST = (
 
 
 def measure_serving(feed: PartFeed, _: int, round_interval: float) -> dict:
-    """Return the latencies at each of `_RATES` after a pass, and then over a whole round.
+    """Return the latencies at each of `_RATES` without the client, then over a round beside it.
 
-    That has a part, a training step, a new version and the passes that follow them.
+    That round has a part, a training step, a new version and the passes that follow them.
     """
     address = allocate_local_addresses(1)[0].url.removeprefix("https://")
     settings = f'{CLIENT_SETTINGS}\nserving = {{listen = "{address}", token_file = "token"}}'
-    with run_cluster(feed.dataset, settings, round_interval) as path, run_bank(feed, path) as bank:
+    with run_cluster(feed.dataset, settings, round_interval) as path:
         (path.parent / "token").write_bytes(_TOKEN)
+        with run_bank(feed, path) as bank:
+            bank.wait_until((path.parent / "state" / "model.bin").exists)
         with psutil.Popen([sys.executable, "-m", "fedspectra", "serve", path]) as server:
             try:
                 load = _PaymentLoad(feed, path, server)
-                bank.wait_until(load.is_ready)
-                bank.wait_for_pass()
-                results = {
-                    f"{rate}_per_s": load.measure_rate(rate, _SECONDS_PER_RATE) for rate in _RATES
-                }
-                account_id, output_path = feed.create_part(0)["src"][0], path.with_name("one.csv")
-                results["explain_seconds"] = _time_command("explain", path, account_id)
-                results["predict_seconds"] = _time_command(
-                    "predict", path, "--account", account_id, "--output", output_path
-                )
-                results["round"] = load.measure_rate(_TARGET_RATE, round_interval, has_part=True)
-                return results | {"server_gib": round(read_anonymous_gib(server.pid), 2)}
+                results = {"start_seconds": load.wait_until_idle()}
+                for rate in _RATES:
+                    results[f"{rate}_per_s"] = load.measure_rate(rate, _SECONDS_PER_RATE)
+                with run_bank(feed, path):
+                    results["round"] = load.measure_rate(
+                        _TARGET_RATE, round_interval, has_part=True
+                    )
+                    account_id, output_path = (
+                        feed.create_part(0)["src"][0],
+                        path.with_name("one.csv"),
+                    )
+                    results["explain_seconds"] = _time_command("explain", path, account_id)
+                    results["predict_seconds"] = _time_command(
+                        "predict", path, "--account", account_id, "--output", output_path
+                    )
+                sizes = [read_anonymous_gib(each.pid) for each in (server, *server.children())]
+                return results | {"server_gib": sizes}
             finally:
                 server.terminate()
 
@@ -82,8 +90,15 @@ class _PaymentLoad:
         self._config = load_client_config(config_path)
         self._graphs = ScoredGraphs(self._config.state_directory)
 
-    def is_ready(self) -> bool:
-        return any(each.laddr for each in self._server.net_connections("unix"))
+    def wait_until_idle(self) -> float:
+        """Return the seconds until the server has loaded its state and encoded its messages."""
+        started_at = time.monotonic()
+        while self._server.cpu_percent(1) > _IDLE_CPU_PERCENT or not any(
+            each.laddr for each in self._server.net_connections("unix")
+        ):
+            if self._server.poll() is not None:
+                raise RuntimeError("`fedspectra serve` has exited.")
+        return time.monotonic() - started_at
 
     def measure_rate(self, rate: int, duration: float, *, has_part: bool = False) -> dict:
         self._part_index += 1
