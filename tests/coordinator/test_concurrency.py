@@ -1,6 +1,6 @@
 import asyncio
 
-from fedspectra.coordinator.concurrency import CoalescedCall, MemoryBudget
+from fedspectra.coordinator.concurrency import CoalescedCall, GradualSignal, MemoryBudget
 
 
 async def test_coalesced_caller_never_gets_a_call_that_started_before_it():
@@ -36,3 +36,17 @@ async def test_memory_budget_admits_in_order_and_survives_cancellation():
     await asyncio.wait(tasks.values())
     await hold("whole", 10)
     assert admitted == ["first", "large", "small", "whole"]
+
+
+async def test_gradual_signal_wakes_every_waiter_over_several_iterations():
+    signal, versions = GradualSignal(), []
+    waiters = [asyncio.create_task(signal.wait_until(lambda: versions)) for _ in range(1000)]
+    await asyncio.sleep(0)
+    waiters.pop(500).cancel()
+    versions.append(1)
+    notification, done_counts = asyncio.create_task(signal.notify()), []
+    for _ in range(20):
+        await asyncio.sleep(0)
+        done_counts.append(sum(each.done() for each in waiters))
+    assert notification.done() and done_counts[-1] == len(waiters)
+    assert len(set(done_counts)) > 5

@@ -1,3 +1,5 @@
+import pickle
+
 import numpy as np
 import pytest
 
@@ -32,3 +34,9 @@ def test_rounding_loses_at_most_a_thousandth_of_the_norm(scale):
     delta = create_delta(scale)
     error = round_delta(delta)["weight"] - delta["weight"]
     assert np.linalg.norm(error) <= 1e-3 * np.linalg.norm(delta["weight"])
+
+
+def test_pickles_of_a_layout_load_as_one_object():
+    layout = TensorLayout.from_model(encode_tensors(create_delta(1)))
+    first, second = (pickle.loads(pickle.dumps(layout)) for _ in range(2))
+    assert first is second and first == layout

@@ -1,8 +1,9 @@
 """Tensor encoding. Models are float32 safetensors files, and updates float32 or float16."""
 
 import json
+import pickle
 from dataclasses import dataclass, replace
-from functools import cached_property
+from functools import cached_property, lru_cache
 
 import numpy as np
 import safetensors.numpy
@@ -100,6 +101,14 @@ class TensorLayout:
             value_count=sum(tensor.size for tensor in tensors.values()),
         )
 
+    def __reduce__(self) -> tuple[object, ...]:
+        """An HTTP worker gets the layout with each update, and so keeps its cached properties."""
+        return _load_layout, (self._pickled_fields,)
+
+    @cached_property
+    def _pickled_fields(self) -> bytes:
+        return pickle.dumps((self.header, self.shapes, self.value_count, self.value_type))
+
     @property
     def byte_count(self) -> int:
         """Length of a file with this layout."""
@@ -140,6 +149,11 @@ class TensorLayout:
         zeros = {name: np.zeros(shape, np.float16) for name, shape in self.shapes.items()}
         content = safetensors.numpy.save(zeros)
         return replace(self, header=content[: _get_data_start(content)], value_type=np.float16)
+
+
+@lru_cache(maxsize=4)
+def _load_layout(pickled_fields: bytes) -> TensorLayout:
+    return TensorLayout(*pickle.loads(pickled_fields))
 
 
 def _convert_to_half(tensors: Tensors) -> dict[str, NDArray[np.float16]]:

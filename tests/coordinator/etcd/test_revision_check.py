@@ -114,6 +114,24 @@ async def test_rewritten_keys_are_read_concurrently(tmp_path, monkeypatch):
     assert max(pending_counts) >= len(puts)
 
 
+async def test_request_starts_one_check_before_its_time(monkeypatch):
+    monkeypatch.setattr(verification, "CHECK_INTERVAL", 3600)
+    verifier = verification.MemberVerifier(Mock(), None, None, None, None)
+    monkeypatch.setattr(verifier, "_find_peer_with_leader", AsyncMock())
+    monkeypatch.setattr(verifier, "_is_state_confirmed", check := AsyncMock())
+    task = asyncio.create_task(verifier.monitor_state(get_revision := Mock(return_value=1)))
+    try:
+        await wait_until(lambda: get_revision.called)
+        verifier.is_check_requested = True
+        await wait_until(lambda: check.called)
+        call_count = get_revision.call_count
+        await wait_until(lambda: get_revision.call_count > call_count + 3)
+        assert check.call_count == 1
+    finally:
+        task.cancel()
+        await asyncio.wait([task])
+
+
 async def test_revisions_during_a_check_count_toward_the_next(monkeypatch):
     verifier, revisions = verification.MemberVerifier(Mock(), None, None, None, None), [1]
     get_revision = Mock(side_effect=lambda: revisions[-1])

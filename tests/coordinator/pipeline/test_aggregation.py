@@ -36,3 +36,11 @@ def test_server_momentum_carries_over_between_rounds():
         model, optimizer_state = apply_step(model, optimizer_state, np.array([step]), training)
         values.append(decode_tensors(model)["weight"][0])
     assert values == [2.0, 3.0, 5.5]
+
+
+def test_omitting_deltas_of_zeros_changes_no_bit():
+    zeros = np.float32([0.0, -0.0, -0.0, 0.0])
+    deltas = {"a": zeros, "b": np.float32([-0.0, -0.0, 1, 1]), "c": -zeros, "d": zeros}
+    coefficients = dict.fromkeys(deltas, 0.25)
+    expected = sum_updates(coefficients, deltas.get, 4)
+    assert sum_updates(coefficients, {"b": deltas["b"]}.get, 4).tobytes() == expected.tobytes()

@@ -3,6 +3,7 @@
 import asyncio
 import base64
 import contextlib
+import functools
 import logging
 import re
 
@@ -184,14 +185,19 @@ async def check_known_version(replica: Replica, request: Request) -> None:
     """Return once this replica has the version that the client says it has seen."""
     if (value := request.headers.get(KNOWN_VERSION_HEADER)) is None:
         return
-    if not (match := _KNOWN_VERSION_PATTERN.fullmatch(value)):
-        raise ProtocolError(f"{KNOWN_VERSION_HEADER} is {value!r}; use '<version> <header digest>'")
-    if await replica.losses.is_lost(SeenHeader.from_digest(int(match[1]), match[2])):
+    if await replica.losses.is_lost(seen := _parse_known_version(value)):
         raise RejectedError(
             "unknown_version",
-            f"this cluster has no version {match[1]} with header digest {match[2]}. "
+            f"this cluster has no version {seen.version} with header digest {seen.digest}. "
             "Send its signed header to /v1/proofs.",
         )
+
+
+@functools.lru_cache(maxsize=2)
+def _parse_known_version(value: str) -> SeenHeader:
+    if not (match := _KNOWN_VERSION_PATTERN.fullmatch(value)):
+        raise ProtocolError(f"{KNOWN_VERSION_HEADER} is {value!r}; use '<version> <header digest>'")
+    return SeenHeader.from_digest(int(match[1]), match[2])
 
 
 async def _resolve_version(replica: Replica, request: Request) -> int | None:

@@ -275,9 +275,8 @@ class Acceptor:
 
     async def _get_consistent_view(self) -> StateView:
         """Return the view once the chain, which has the high-water marks, is at its head."""
-        await self._chain.advanced.wait_until(
-            lambda: self._chain.versions[-1] == self._metadata.view.state.version
-        )
+        while self._chain.versions[-1] != self._metadata.view.state.version:
+            await self._chain.advanced.wait()
         return self._metadata.view
 
     async def _get_open_view(self) -> StateView:

@@ -1,7 +1,6 @@
 """The checks on an update's bytes, which need no replicated state."""
 
 import math
-from dataclasses import dataclass
 
 import msgspec
 import numpy as np
@@ -23,8 +22,7 @@ _MAX_ID_LENGTH = 128
 _MAX_SNAPSHOT = 1 << 31
 
 
-@dataclass(frozen=True, slots=True)
-class ValidatedUpdate:
+class ValidatedUpdate(msgspec.Struct, frozen=True, gc=False):
     """A request body that passed every check."""
 
     key: UpdateKey

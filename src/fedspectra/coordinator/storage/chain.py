@@ -9,7 +9,6 @@ from array import array
 from collections import deque
 from collections.abc import Mapping
 from dataclasses import dataclass
-from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -32,7 +31,7 @@ from fedspectra.protocol.tensors import TensorLayout
 from fedspectra.protocol.wire import RejectedError, VersionHeader, decode_message
 
 
-class Entry(NamedTuple):
+class Entry(msgspec.Struct, frozen=True, gc=False):
     """One client's part of a manifest."""
 
     update: CountedUpdate
@@ -54,7 +53,7 @@ class _ManifestOutline(msgspec.Struct):
     contributors: list[msgspec.Raw]
 
 
-class _ScoreOutline(msgspec.Struct):
+class _ScoreOutline(msgspec.Struct, gc=False):
     accounts: float | None = None
     """The natural logarithm of the bank's number of accounts plus 1."""
 

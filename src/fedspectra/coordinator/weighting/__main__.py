@@ -85,8 +85,10 @@ class _Round:
     def weigh_updates(self, seal: Seal) -> dict[ClientId, float]:
         # An account count can have changed since its update was added.
         contributions = [
-            msgspec.structs.replace(contribution, account_count=seal.account_counts[client_id])
-            for client_id, contribution in sorted(self._contributions.items())
+            each
+            if each.account_count == (count := seal.account_counts[client_id])
+            else msgspec.structs.replace(each, account_count=count)
+            for client_id, each in sorted(self._contributions.items())
         ]
         absent_counts = [
             count for key, count in seal.account_counts.items() if key not in self._contributions
