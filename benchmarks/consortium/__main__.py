@@ -12,7 +12,7 @@ from benchmarks.consortium.flower_run import install_flower, run_flower
 from benchmarks.consortium.measurement import summarize_runs
 from benchmarks.consortium.options import add_workload_options, create_paced_workload
 from benchmarks.consortium.processes import CORES, SERVER_CORES
-from benchmarks.consortium.reports import enlarge_reports, load_reports
+from benchmarks.consortium.reports import enlarge_reports, extend_reports, load_reports
 from benchmarks.consortium.workload import Workload
 
 
@@ -27,18 +27,20 @@ def parse_options() -> argparse.Namespace:
     add("--largest-reports", action="store_true", help="fill each report to its limit of 32 KiB")
     add("--flood", action="store_true", help="add a bank that floods the replicas")
     add("--flower", action="store_true", help="time back-to-back rounds beside Flower instead")
+    add("--verify", action="store_true", help="time `verify` after back-to-back rounds instead")
     add("--data-directory", type=Path, default=tempfile.gettempdir(), help="for the replicas")
     return parser.parse_args()
 
 
 def create_workload(options: argparse.Namespace) -> Workload:
     round_count = options.rounds or (2 if options.quick else 5)
-    if options.flower:
+    if options.flower or options.verify:
         return Workload(
             client_count=options.banks,
             model_bytes=options.model_kib << 10,
             round_count=round_count,
             round_interval=0.0,
+            has_verification=options.verify,
         )
     workload = create_paced_workload(options, round_count)
     return replace(workload, has_faults=not options.no_faults, has_flooding_client=options.flood)
@@ -49,7 +51,7 @@ def main() -> None:
     workload = create_workload(options)
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     flower_python = install_flower() if options.flower else None
-    reports = load_reports(options.reports)
+    reports = extend_reports(load_reports(options.reports), workload.measured_versions[-1] + 3)
     if options.largest_reports:
         reports = enlarge_reports(reports)
     own_runs, flower_runs = [], []

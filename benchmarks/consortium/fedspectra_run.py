@@ -19,6 +19,7 @@ from benchmarks.consortium.measurement import Measurement, measure_round
 from benchmarks.consortium.replicas import Replicas
 from benchmarks.consortium.timeline import Timeline
 from benchmarks.consortium.trace import Trace
+from benchmarks.consortium.verification import measure_verification
 from benchmarks.consortium.workload import Workload, format_client_id, get_account_count
 from fedspectra.coordinator.consortium import allocate_local_addresses, create_consortium
 from fedspectra.operator import OperatorClient
@@ -125,6 +126,8 @@ class _Run:
                     result.restart_seconds = await self._restart_replicas(last_version + 2)
                     result.peak_bytes = max(result.peak_bytes, replicas.measure_peak_bytes())
                     last_version += 2
+            if self._workload.has_verification:
+                print(measure_verification(self._directory / "operator", last_version), flush=True)
             await check_versions(self._workload, self._trace, operator, last_version)
         return result
 

@@ -1,5 +1,6 @@
 """What an update carries beside its tensors: a real bank's report."""
 
+import copy
 import itertools
 import json
 import subprocess
@@ -8,6 +9,7 @@ import tempfile
 from pathlib import Path
 
 import msgspec
+import numpy as np
 
 from fedspectra.operator.run_layout import RunLayout
 from fedspectra.protocol.evidence import MAX_INTERVAL_COUNT, SLOT_SECONDS, STREAM_SOURCE
@@ -16,6 +18,7 @@ from fedspectra.protocol.signature import ScoreReport
 
 _RECORDED_BANK_COUNT = 4
 _RECORDED_ROUND_COUNT = 16
+_PERIOD = 10
 _SPARE_BYTES = 1200
 """For one interval and the rest of an update's metadata."""
 
@@ -28,6 +31,31 @@ def load_reports(path: Path | None) -> bytes:
     if path:
         path.write_bytes(content)
     return content
+
+
+def extend_reports(content: bytes, round_count: int) -> bytes:
+    """Return at least `round_count` reports per bank. The added ones repeat at later times."""
+    banks = json.loads(content)
+    for reports in banks:
+        while len(reports) < round_count:
+            report = copy.deepcopy(reports[-_PERIOD])
+            report["snapshot"] += _PERIOD
+            _advance_times(report["feed"], "latest_time", "observed_at", "deadlines")
+            for source, evidence in report["evidence"].items():
+                previous = next(
+                    each["evidence"][source] for each in reports[::-1] if source in each["evidence"]
+                )
+                evidence["previous_token"] = previous["intervals"][-1]["token"]
+                for number, interval in enumerate(evidence["intervals"]):
+                    interval["token"] = f"{len(reports):08}-{number}"
+                    _advance_times(interval, "start_time", "end_time")
+            reports.append(report)
+    return json.dumps(banks).encode()
+
+
+def _advance_times(fields: dict, *names: str) -> None:
+    for name in filter(fields.get, names):
+        fields[name] = np.add(fields[name], _PERIOD * SLOT_SECONDS).tolist()
 
 
 def enlarge_reports(content: bytes) -> bytes:

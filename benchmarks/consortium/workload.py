@@ -30,6 +30,8 @@ class Workload:
     has_mailbox_traffic: bool = False
     has_faults: bool = False
     """Two more rounds follow: one loses the aggregator, and all replicas restart in the other."""
+    has_verification: bool = False
+    """`fedspectra verify` is timed after the rounds."""
     has_flooding_client: bool = False
     """One more bank floods the replicas with requests."""
 

@@ -15,13 +15,14 @@ from benchmarks.consortium.checks import check_versions
 from benchmarks.consortium.fedspectra_run import LOG_FILE, start_clients, write_consortium
 from benchmarks.consortium.measurement import find_start, measure_round
 from benchmarks.consortium.options import create_paced_workload
-from benchmarks.consortium.reports import load_reports
+from benchmarks.consortium.reports import extend_reports, load_reports
 from benchmarks.consortium.trace import Trace
 from benchmarks.consortium.workload import Workload
 from fedspectra.operator import OperatorClient
 from fedspectra.protocol.kit import ReplicaAddress
 
 _PORT, _PEER_PORT = 8443, 2380
+_REPORT_COUNT = 1000
 
 
 def write_kits(options: argparse.Namespace) -> None:
@@ -30,7 +31,8 @@ def write_kits(options: argparse.Namespace) -> None:
         ReplicaAddress(f"replica-{number}", host, _PORT + number, _PEER_PORT + number)
         for number, host in enumerate(options.hosts, 1)
     ]
-    workload, reports = create_paced_workload(options, 0), load_reports(options.reports)
+    workload = create_paced_workload(options, 0)
+    reports = extend_reports(load_reports(options.reports), _REPORT_COUNT)
     options.directory.mkdir(parents=True)
     write_consortium(workload, reports, options.directory, addresses)
 
