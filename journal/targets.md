@@ -24,7 +24,7 @@ alarms, which were tuned on those seeds, are not in them.
 | In 16 GiB | Not built | Open | The same |
 | A payment: p99 of 5 ms at 5,000 a second | 70-256 ms at 1M accounts, before the call of the kernel was shortened | Missed | [serving](serving.md) |
 | Right label or a conflict; no change at an upgrade | 1 wrong history in 1,024, and after its fix 0 in 1,000; 0 of 15,338 | Met | [row order](declared-row-order.md) |
-| A version replaces under 2% of the top 1%; AUPRC within 0.01 | At most 1.1%; 0.567 against 0.566 | Met | [epoch](scoring-epoch.md) |
+| A version replaces under 2% of the top 1%; AUPRC within 0.01 | At most 1.7%; 0.567 against 0.566 | Met | [epoch](scoring-epoch.md) |
 | No violation in the independent history check | 0 in 489 versions, with 3 and 5 replicas | Met | [restore](restore-offline.md) |
 | The three halt scripts | One passes; two have replacements as strict | Met | [lost versions](lost-versions.md) |
 | A restart beside a lost replica in 15 s | 5.5-12.8 s | Met | [demotion](demotion.md) |
