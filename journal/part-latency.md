@@ -73,3 +73,42 @@ publishing by shard. Node-major storage would remove most random reads and is wh
 - L2 prefetches of partner records and messages seemed to make encoding and scoring slower, in two noisy runs.
 - A scalar branch-free search was turned into AVX-512 gathers, and took 44 ns against 11 ns under AVX2.
 - A stride of 1,024 nodes overstated the cost of the shard order by half, probably through cache conflicts. It costs about 20%.
+
+## Scoring in ascending order
+
+Both ideas above are now built as one. The preparation keeps each node's state, 100 bytes. The accounts are then scored in ascending order into a table,
+and the pass only publishes. A changed account loses its entry, so a file of the pass never has a score from before that account's last part.
+Without the memory for the states, the earlier schedule applies.
+
+| CPU seconds of a version at 4M accounts, three alternating runs on a busy Zen 5 | Encode | Score | Publish | Sum |
+|---|---|---|---|---|
+| By shard | 11.1, 14.6, 13.1 | | 25.8, 26.1, 25.8 | 36.9, 40.7, 39.0 |
+| **Ascending, from states** | 13.7, 13.3, 13.5 | 14.1, 13.0, 12.9 | 1.0 | 28.8, 27.4, 27.4 |
+
+The order alone gives 4.2 to 3.3 microseconds per account, and the states the rest. Shards of consecutive nodes would need no table, but a renumbering
+would then let a pass delete files whose accounts it has missed.
+
+The timelines of a run at 40M accounts showed two causes of slow parts, whose gains were not isolated. Building the next epoch's partner table was one
+step of 2.6 s, and is now interruptible. And after its wait of 1 s, the ingest's signatures competed with a correction's scores for 2 s; it now waits 3 s.
+That run was disturbed, with 90 s of waiting for the host's cores: parts took 1.7 to 8.4 s, and a pass 130 s.
+
+## An account update
+
+One update takes 0.37 CPU-seconds at 4M accounts, and its score 0.03. It writes 30 kB to the graph store. Most of the time is bounded: resolving the
+row order, and samples. What still grows is a few sequential passes over the nodes (the degrees' statistic, the label counts, the choice of the samples),
+the log of fraud labels, and the listing of the parts. The label statistic reads features, so it cannot be carried over. None of this was changed.
+
+## 16 GiB
+
+Not built. What is resident at 40M accounts and 44M nodes, in GB, from the store's files and the tables' sizes:
+
+| Read at random by live scores | | Anonymous | |
+|---|---|---|---|
+| Transfer columns without the banks | 12.0 | Messages and their revisions, two tables | 5.9 |
+| Indexes | 5.2 | Partner records, two tables | 5.6 |
+| Features, keys and ids | 6.0 | States and scores during a preparation | 4.7 |
+| | | The rest of the client | 4.4 |
+
+A part reads about 20M scattered values of the first 17 GB. A table of each node's sample on disk, about 7 GB written per version, would make that 140,000
+reads. It would have to be built by a partitioned scan of the columns, and training and the signatures would still read by row. No run of this release
+had a memory limit. With 0.3 in 16 GiB, see [the bug](bugs/bug-memory-stalls-at-40m-accounts.md#at-40m-accounts).

@@ -20,6 +20,7 @@ from fedspectra.client.bank import Client
 from fedspectra.client.config import load_client_config
 from fedspectra.learning import predict_accounts
 from fedspectra.protocol.update import ModelVersion, Update
+from fedspectra.signature.degrees import compute_degree_laplacian
 from fedspectra.tables.keys import compute_node_keys
 
 
@@ -76,5 +77,6 @@ def run_rounds(config_path: Path, round_count: int) -> None:
     rows = graph.account_rows[graph.find_nodes(compute_node_keys(ids))]
     scores = predict_accounts(graph, version.parameters, version.policy.model, rows)[:, 1]
     pl.DataFrame({"score": scores}).write_parquet(client.dataset_directory / "scores.parquet")
-    degree_laplacian = client.graphs.current.report.scores["degree_laplacian"]
+    # The peer omits no hub, unlike the signature.
+    degree_laplacian = compute_degree_laplacian(graph, includes_hubs=True)
     emit_event("graph", transfer_count=graph.transfer_count, degree_laplacian=degree_laplacian)

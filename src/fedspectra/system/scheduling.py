@@ -10,7 +10,7 @@ _SCHED_SETATTR = {"x86_64": 314, "aarch64": 274}
 """The number of the system call, for which glibc has a function only from version 2.41."""
 _ATTRIBUTES = struct.Struct("=IIQiIQQQ")
 """Size, policy, flags, niceness, priority, runtime, deadline and period."""
-_TIME_SLICE_NANOSECONDS = 1_500_000
+_TIME_SLICE_NANOSECONDS = 300_000
 
 
 def shorten_time_slice() -> None:

@@ -26,7 +26,7 @@ class ServingSettings(Message, frozen=True, kw_only=True):
     log_file: str | None = None
     """Gets one JSON line for each reply with scores."""
     workers: Annotated[int, Meta(ge=1, le=64)] | None = None
-    """The number of HTTP processes. None is half of the cores, and at most 4."""
+    """The number of HTTP processes. None is half of the cores, and at most 3."""
 
     def __post_init__(self) -> None:
         self.parse_address()

@@ -33,7 +33,7 @@ if TYPE_CHECKING:
 
 logger = logging.getLogger(__name__)
 
-_MAX_DEFAULT_WORKER_COUNT = 4
+_MAX_DEFAULT_WORKER_COUNT = 3
 _RESTART_DELAY = 1.0
 _GIL_SWITCH_INTERVAL = 0.0002
 """With Python's 5 ms, a thread that loads or normalizes delays each system call of a request."""
