@@ -105,6 +105,25 @@ def test_recurring_fault_in_the_history_is_no_baseline(factor, opposite, row_cou
             assert each.intervals[0].scores.get(opposite, Score(0)).deviation < 3
 
 
+def test_incident_that_ended_in_the_future_hides_no_drop():
+    network = Network((1,) * 5, step_count=16)
+    network.scale_rows(1, 0.7, 8)
+    rounds = Rounds(network).run_steps(range(4))
+    times = {"started_at": (FIRST_SLOT + 10**5) * 300, "ended_at": (FIRST_SLOT + 10**5 + 9) * 300}
+    rounds.state.banks["b01"].incidents = (
+        Incident(
+            kind="time_shift",
+            rate=1.0,
+            evidence={},
+            first_snapshot=1,
+            opened_version=1,
+            closed_version=2,
+            **times,
+        ),
+    )
+    assert "missing_rows" in list_open_evidence(rounds.run_steps(range(4, 16)))["b01"]
+
+
 def test_day_before_the_counted_one_is_no_evidence():
     network = DailyNetwork(1)
     rounds = Rounds(network).run_steps([0, 0, MIDNIGHT, MIDNIGHT])

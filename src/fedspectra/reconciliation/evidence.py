@@ -14,6 +14,7 @@ from fedspectra.detection.reconciliation.statistics import (
 )
 from fedspectra.protocol.evidence import DAY_SECONDS, SLOT_SECONDS, Cursor, Interval, Score
 from fedspectra.reconciliation.daily_faults import CLOSING_LEVEL, DailyFault
+from fedspectra.reconciliation.series import DAY_COUNT
 from fedspectra.reconciliation.windows import SlotScore
 
 MAX_ERROR = 4.0
@@ -72,18 +73,12 @@ def create_daily_interval(
     }
     # Late or corrected rows of either side can change the result of the same days.
     result = "healthy" if fault.level <= CLOSING_LEVEL else f"{effect > 0:d}{fault.level >= 1:d}"
-    token = f"{0 if is_stream else snapshot}:{fault.last_day}:{result}"
-    if cursor:
-        # A standby's first mirrors can end before the day that the other client has reported.
-        prefix, _, rest = cursor.token.partition(":")
-        counted_day = rest.partition(":")[0]
-        is_older = (
-            token.startswith(f"{prefix}:")
-            and counted_day.isdigit()
-            and int(counted_day) > fault.last_day
-        )
-        if is_older or cursor.token == token:
-            return None
+    series = 0 if is_stream else snapshot
+    token = f"{series}:{fault.last_day}:{result}"
+    # A standby's first mirrors can end before the day that the other client has reported.
+    later = tuple(f"{series}:{fault.last_day + i}:" for i in range(1, DAY_COUNT))
+    if cursor and (cursor.token == token or cursor.token.startswith(later)):
+        return None
     # A healthy interval gives the end of a fault, and only its latest day is known to follow that.
     start_day = fault.first_day if fault.level > CLOSING_LEVEL else fault.last_day
     # Without an end time, a corrected export of the same days counts too.

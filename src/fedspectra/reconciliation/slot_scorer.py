@@ -45,6 +45,7 @@ MAX_CHANGED_SHARE = 0.15
 """Fewer references with a new history wait for the next regular fit."""
 REVISED_SLOT_COUNT = 3
 CORRECTION_ERROR = 0.4
+INHERITED_DECAY = 0.5
 TREND_SLOT_COUNT = 6 * HOUR_SLOTS
 
 
@@ -129,7 +130,8 @@ class SlotScorer:
             pairs.volumes,
             counts.late_share / 2.0**ages,
             fit.baseline,
-            end - incidents.closed_slot,
+            # An incident of a wrong clock can have ended in the future.
+            end - incidents.closed_slot if incidents.closed_slot <= slots.end else SLOT_COUNT,
         )
         tolerances = Tolerances(
             inherited_effect=_find_inherited_effect(fit, incidents, days.sums),
@@ -190,13 +192,11 @@ def _find_inherited_effect(
     for each in incidents.faulty_slots:
         is_healthy &= daily.days < each.start // SLOTS_PER_DAY
     is_healthy |= daily.days > max(incidents.explained_days)
-    if not (is_healthy.any() or incidents.accepted):
-        return 0.0
-    if not incidents.accepted:
-        daily = DailySums._make(each[is_healthy] for each in daily)
-    return float(
-        get_shared_effect(daily.compute_effects(2) - daily.common_effects[:2].mean(axis=0))
-    )
+    # Rows in flight, as over a weekend, make single days imprecise.
+    weights = (is_healthy | bool(incidents.accepted))[:, None] / daily.variances
+    weights *= INHERITED_DECAY ** np.arange(len(weights))[:, None]
+    effects = daily.differences / (daily.sizes + 1) - daily.common_effects
+    return float(get_shared_effect((weights * effects).sum(axis=0) / (weights.sum(axis=0) + 1e-9)))
 
 
 def _find_comparable_end(
