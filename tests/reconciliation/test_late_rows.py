@@ -85,3 +85,27 @@ def test_live_rows_beside_the_backlog_of_a_short_pause_open_no_incident(batch_sh
         stop = START + step - 10
         network.counts[:stop] = true_counts[:stop]
         assert not rounds.run_steps([step]).incidents
+
+
+RELEASE_FLAGS = pytest.mark.xfail(
+    reason="the credits and debits of one window lack rows in turn", strict=True
+)
+
+
+@pytest.mark.parametrize(
+    ("row_count", "batch_share", "delayed_share"),
+    [
+        (600, 0, 0.05),
+        (600, 0, 0.55),
+        (600, 0.3, 0.3),
+        pytest.param(600, 0, 0.12, marks=RELEASE_FLAGS),
+    ],
+)
+def test_delay_at_the_clearing_house_opens_no_incident(row_count, batch_share, delayed_share):
+    network = Network((1,) * 8, 44, batch_share, row_count)
+    credits = network.counts[START + 6 : START + 26, :, CREDIT]
+    delayed = network.rng.binomial(credits, delayed_share)
+    credits -= delayed
+    released = network.rng.multinomial(delayed.sum(axis=0), [1 / 12] * 12)
+    network.counts[START + 26 : START + 38, :, CREDIT] += np.moveaxis(released, -1, 0)
+    assert Rounds(network).run_steps().incidents == {}

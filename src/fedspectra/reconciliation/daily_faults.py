@@ -144,7 +144,9 @@ def find_fault(daily: DailySums, norm: DailyNorm) -> DailyFault:
 
     if day_count > MIN_EARLIER_DAYS:
         uniform, pair_count = _compute_uniform_effects(daily)
-        shared = get_shared_effect(remove_accepted(uniform))
+        # Rows in flight at the two ends of the days are in all pairs too, but not in a typical day.
+        typical = compute_weighted_median(by_day, 1 / variances)
+        shared = get_shared_effect(np.append(remove_accepted(uniform), 2 * typical))
         uniform_limit = UNIFORM_LIMITS[int(shared > 0)] + UNIFORM_LIMIT_PER_PAIR / pair_count
         candidates.append((abs(shared) / uniform_limit, effects, day_count))
         if accepted.min() >= 0:

@@ -12,6 +12,9 @@ from fedspectra.reconciliation.series import CREDIT, DEBIT
 WINDOW_SLOT_COUNT = 48
 BURST_EFFECT = 0.55
 """A larger excess is a batch posting, or a fault that the bank's own table shows."""
+DELAY_FACTOR = 1.5
+"""A delay at the clearing house gives every bank an excess in one direction, and a deficit of up to
+this multiple in the other."""
 SETTLING_SLOT_COUNT = 4
 """After a batch of debits, its credits may arrive for this long."""
 PAUSE_BALANCE = 0.5
@@ -34,6 +37,8 @@ class RecentSlots(NamedTuple):
     activities: FloatArray
     posting_shares: FloatArray
     volumes: FloatArray
+    ignored_excesses: FloatArray
+    """The positive effects of the slots that are no evidence."""
 
 
 def collect_slots(
@@ -58,7 +63,9 @@ def collect_slots(
         scatters=result.scatters - baseline.routine_scatters[:, None],
         posting_shares=result.posting_shares[::-1],
     )
-    slots = RecentSlots._make(each.T[::-1][:WINDOW_SLOT_COUNT] for each in (*result, volumes))
+    slots = RecentSlots._make(
+        each.T[::-1][:WINDOW_SLOT_COUNT] for each in (*result, volumes, 0 * effects)
+    )
     return _remove_irregular_slots(slots, baseline)
 
 
@@ -69,7 +76,7 @@ def _remove_irregular_slots(slots: RecentSlots, baseline: Baseline) -> RecentSlo
     is_irregular = effects > np.maximum(BURST_EFFECT + errors, 2.5 * errors)
     earlier = (volumes[1:-1] + volumes[2:]) / 2
     is_spike = volumes[:-2] > 2 * earlier + 2 * np.sqrt(earlier + 1)
-    is_irregular[:-2] |= is_spike & (effects[:-2] > BURST_EFFECT)
+    is_irregular[:-2] |= is_spike & (effects[:-2] > BURST_EFFECT / 2)
     is_settling = is_irregular[:, DEBIT] & ~is_irregular[:, CREDIT]
     for age in range(1, SETTLING_SLOT_COUNT):
         is_ignored[:-age, DEBIT] |= is_settling[age:]
@@ -78,6 +85,8 @@ def _remove_irregular_slots(slots: RecentSlots, baseline: Baseline) -> RecentSlo
     usual_balance = np.sort(balances)[3 * len(balances) // 4]
     is_paused = balances < PAUSE_BALANCE * usual_balance.clip(0.1, 0.5)
     is_irregular[:, CREDIT] |= is_paused & (effects[:, CREDIT] < -2 * BURST_EFFECT)
+    is_delayed = effects[:, CREDIT] > -DELAY_FACTOR * effects[:, DEBIT]
+    is_irregular[:, CREDIT] |= is_irregular[:, DEBIT] & is_delayed
     is_irregular[:, DEBIT] |= is_irregular[:, CREDIT]  # Direct debits are posted with credits.
     is_ignored |= is_irregular
     is_ignored[1:] |= is_irregular[:-1]
@@ -94,6 +103,7 @@ def _remove_irregular_slots(slots: RecentSlots, baseline: Baseline) -> RecentSlo
     is_ignored |= (scatters > MAX_DISPERSION).all(axis=1, keepdims=True)  # The clock has jumped.
     return slots._replace(
         effects=np.where(is_ignored, 0, effects),
+        ignored_excesses=effects.clip(0) * is_ignored,
         variances=np.where(is_ignored, np.inf, slots.variances),
         scatters=np.where(is_ignored, 0, scatters),
         scatter_variances=np.where(is_ignored, np.inf, slots.scatter_variances),

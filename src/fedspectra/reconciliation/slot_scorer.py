@@ -33,7 +33,6 @@ from fedspectra.reconciliation.recent_slots import collect_slots
 from fedspectra.reconciliation.series import HOUR_SLOTS, IRREGULAR, SLOT_COUNT, Series
 from fedspectra.reconciliation.slot_fit import SlotFit, fit_slots
 from fedspectra.reconciliation.slot_scores import (
-    MAX_DAILY_DISPERSION,
     Tolerances,
     score_counts,
     score_silences,
@@ -46,6 +45,7 @@ MAX_CHANGED_SHARE = 0.15
 REVISED_SLOT_COUNT = 3
 CORRECTION_ERROR = 0.4
 INHERITED_DECAY = 0.5
+DEFAULT_DAILY_DISPERSION = 0.7
 TREND_SLOT_COUNT = 6 * HOUR_SLOTS
 
 
@@ -135,7 +135,7 @@ class SlotScorer:
         )
         tolerances = Tolerances(
             inherited_effect=_find_inherited_effect(fit, incidents, days.sums),
-            daily_dispersion=days.limits.dispersion if days.limits else MAX_DAILY_DISPERSION,
+            daily_dispersion=days.limits.dispersion if days.limits else DEFAULT_DAILY_DISPERSION,
             late_deficits=compute_late_deficits(late_shares),
             copy_rate=incidents.copy_rate,
         )

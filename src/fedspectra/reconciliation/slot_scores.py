@@ -6,7 +6,7 @@ import numpy as np
 
 from fedspectra.arrays import BoolArray, FloatArray
 from fedspectra.reconciliation.baseline import Baseline
-from fedspectra.reconciliation.recent_slots import RecentSlots
+from fedspectra.reconciliation.recent_slots import DELAY_FACTOR, RecentSlots
 from fedspectra.reconciliation.series import CREDIT, DEBIT
 from fedspectra.reconciliation.windows import SlotScore, measure_volume_changes, score_windows
 
@@ -16,7 +16,6 @@ ERROR_PER_DISPERSION = 0.024
 SCATTER_ERROR_PER_DISPERSION = 0.1
 ERROR_PER_INHERITED_DEFICIT = 0.2
 """The share of an unexported product changes during the day."""
-MAX_DAILY_DISPERSION = 0.7
 POSTING_TOLERANCE = 0.3
 """Per share of the banks that post a batch. Others do too, with batches too small to be found."""
 EXTRA_POSTING_TOLERANCE = 0.8
@@ -29,6 +28,9 @@ DIRECT_DEBIT_TOLERANCE = 0.3
 ONE_SIDED_TOLERANCE = 0.6
 """Per unit of mismatch. A change in a bank's mix of rails moves one direction this much."""
 ONE_SIDED_POSTING_TOLERANCE = 1.0
+NET_MARGIN = 2.0
+"""One direction's deviation is at most this above that of its deficit less `DELAY_FACTOR` times the
+other direction's excess."""
 HOLIDAY_FACTOR = 4.0
 """A sponsored institution's transfers carry the bank's code, but do not fall with its volume."""
 FILE_EFFECT = 0.65
@@ -87,12 +89,7 @@ def score_counts(
     one_sided -= baseline.routine_deficits + 2 * errors + HOLIDAY_FACTOR * deficit
     one_sided[_find_files(slots, FILE_EFFECT) & (not is_flagged)] = 0
     scatter_errors = np.sqrt(
-        (
-            MIN_ERROR
-            + SCATTER_ERROR_PER_DISPERSION
-            * dispersions.clip(min(daily_dispersion, MAX_DAILY_DISPERSION) / 2)
-        )
-        ** 2
+        (MIN_ERROR + SCATTER_ERROR_PER_DISPERSION * dispersions.clip(daily_dispersion / 2)) ** 2
         + 4 * dispersions / (baseline.learned_sizes + 1)
         + (late_deficits.max() / 2) ** 2
     )
@@ -106,8 +103,18 @@ def score_counts(
             0.5, slots.scatters, slots.scatter_variances, scatter_errors
         ),
     }
+    opposite_variances = np.nan_to_num(slots.variances[:, ::-1], posinf=0)
+    net = (
+        one_sided - DELAY_FACTOR * (slots.effects + slots.ignored_excesses)[:, ::-1],
+        slots.variances + DELAY_FACTOR**2 * opposite_variances,
+        errors,
+    )
     for name, index in (("missing_debits", [DEBIT]), ("missing_credits", [CREDIT])):
-        scores[name] = score_windows(-1, *(each[..., index] for each in (one_sided, *counts)))
+        score = score_windows(-1, *(each[..., index] for each in (one_sided, *counts)))
+        if score.deviation > NET_MARGIN:
+            limit = score_windows(-1, *(each[..., index] for each in net)).deviation + NET_MARGIN
+            score = score._replace(deviation=min(score.deviation, limit))
+        scores[name] = score
     if not is_flagged:  # Counts that could hide a drop must not confirm a fall in volume.
         error = max(scores["missing_rows"].latest_error, float(late_deficits.max()))
         scores["missing_rows"] = scores["missing_rows"]._replace(latest_error=error)
