@@ -10,7 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedspectra.kernels.compilation import compile_inline_kernel, compile_kernel
-from fedspectra.matching.evidence import FAULT_RATES
+from fedspectra.matching.evidence import EXACT, find_rate_index
 from fedspectra.matching.expectations import BATCH
 from fedspectra.matching.ledger import CREDIT, DEBIT, WINDOW_SLOTS
 from fedspectra.matching.parameters import Parameters
@@ -56,8 +56,7 @@ class AlarmState:
         """Return the alarm in `slot`, if its `ratios` count `weight` times. See `_find_alarm`."""
         parameters, known = self._parameters, Alarm()
         if fault := self.known_fault:
-            rate_index = int(np.abs(np.log(FAULT_RATES / max(fault.rate, 1e-3))).argmin())
-            known = Alarm(fault.direction, rate_index, int(slot - fault.slot))
+            known = Alarm(fault.direction, find_rate_index(fault.rate), int(slot - fault.slot))
         recovery_slots = parameters.recovery_slots
         if self.is_open and self._is_intermittent:
             recovery_slots = parameters.intermittent_recovery_slots
@@ -127,7 +126,7 @@ def _find_alarm(
                 ratio, index = ratios[age, direction, rate], (direction, rate)
                 if totals[index] <= 0 and not was_alarmed:
                     totals[index], peaks[index], onsets[index] = 0, 0, age
-                totals[index] += ratio
+                totals[index] += ratios[age, EXACT, rate] if direction == CREDIT else ratio
                 if totals[index] > peaks[index]:
                     peaks[index], peak_ages[index] = totals[index], age
                 ratio += ratios[age, BATCH, rate] * (direction == DEBIT)
@@ -139,14 +138,13 @@ def _find_alarm(
             elif alarm == NO_ALARM and debit_sums[rate] >= alarm_level:
                 alarm = DEBIT
         if alarm != NO_ALARM:
+            if not was_alarmed:  # An earlier peak was no alarm.
+                peaks[:], peak_ages[:] = totals, age
             best = int(np.argmax(peaks[alarm]))
             # The rate can be too high, or vary, so the next lower one must be refuted too.
             falls, lower = peaks[alarm] - totals[alarm], max(best - 1, 0)
-            if (
-                min(falls[best], parameters.lower_recovery_factor * falls[lower])
-                > parameters.recovery_level
-                and peak_ages[alarm, best] - age >= recovery_slots
-            ):
+            fall = min(falls[best], max(2 * falls[lower], falls[best] / 3))
+            if fall > parameters.recovery_level and peak_ages[alarm, best] - age >= recovery_slots:
                 alarm, ended_age = NO_ALARM, int(peak_ages[alarm, best])
                 sums[:], debit_sums[:], totals[:] = 0, 0, 0
     if alarm == NO_ALARM:

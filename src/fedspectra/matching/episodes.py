@@ -10,10 +10,11 @@ from numpy.typing import NDArray
 from fedspectra.kernels.compilation import compile_inline_kernel, compile_kernel
 from fedspectra.matching.evidence import RATE_COUNT
 from fedspectra.matching.expectations import NO_SERIES
-from fedspectra.matching.ledger import CREDIT, UNMATCHED, WINDOW_SLOTS, Records
+from fedspectra.matching.ledger import CREDIT, HOLDERS, UNMATCHED, WINDOW_SLOTS, Records
 from fedspectra.matching.parameters import Parameters
 
 MAX_EPISODE_COUNT = 8
+"""Those of a status. One per holder is reserved for the bank's latest incident."""
 _NO_EPISODE = -1
 
 
@@ -49,7 +50,7 @@ def find_episodes(
         evidence = _compute_common_evidence(by_peer[index], parameters.vendor_share)
         if evidence.max() >= parameters.common_level:
             episodes.append((holder, first, last, int(evidence.argmax())))
-    while len(episodes) > MAX_EPISODE_COUNT:
+    while len(episodes) > MAX_EPISODE_COUNT - len(HOLDERS):
         _merge_nearest(episodes)
     return episodes
 

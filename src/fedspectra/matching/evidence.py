@@ -13,12 +13,21 @@ from fedspectra.matching.shares import SHARES
 
 FAULT_RATES = np.array([0.008, 0.016, 0.035, 0.07, 0.15, 0.35, 0.7, 0.97])
 RATE_COUNT = len(FAULT_RATES)
+EXACT = NO_SERIES
+"""A further series of ratios: `CREDIT` without the tolerance of the baseline. It shows the end of a
+fault that is within that tolerance."""
 
 _MIN_STALLED_ROWS = 8
+_EXACT_MARGIN = 6
 _EDGE_SLOTS = 4
 """The watermark can be wrong by so many slots."""
 _MAX_WIDESPREAD_SHARE = 0.4
 """Weak evidence needs only this share of itself as `Parameters.widespread_level`."""
+
+
+def find_rate_index(rate: float) -> int:
+    """Return the index of the one of `FAULT_RATES` that is nearest to `rate`, by their ratio."""
+    return int(np.abs(np.log(FAULT_RATES / max(rate, FAULT_RATES[0]))).argmin())
 
 
 @cache
@@ -44,7 +53,7 @@ def sum_ratios(
 ) -> NDArray[np.float32]:
     """Return the log likelihood ratios of `rows` but those of `excluded_peer`, by [holder, age,
     series, index into `FAULT_RATES`]."""
-    ratios = np.zeros((2, WINDOW_SLOTS, NO_SERIES, RATE_COUNT), np.float32)
+    ratios = np.zeros((2, WINDOW_SLOTS, EXACT + 1, RATE_COUNT), np.float32)
     recent_ratios = np.zeros((2, RATE_COUNT, len(expectations.peer_slots)))
     peer_counts = np.zeros((WINDOW_SLOTS, NO_SERIES, 2))
     for row in rows:
@@ -54,6 +63,13 @@ def sum_ratios(
         share, limit, is_unmatched = row["share_code"], row["limit_code"], row["state"] == UNMATCHED
         for rate in range(RATE_COUNT):
             ratios[holder, age, series, rate] += ratio_table[share, limit, int(is_unmatched), rate]
+        if series == CREDIT:
+            # A limit far above the share has a passing cause, such as a peer's fault.
+            exact = share if limit <= 2 * share + _EXACT_MARGIN else limit
+            for rate in range(RATE_COUNT):
+                ratios[holder, age, EXACT, rate] += ratio_table[
+                    share, exact, int(is_unmatched), rate
+                ]
         if age < parameters.unreported_slots and series == CREDIT:
             recent_ratios[holder, :, row["peer"]] += ratio_table[share, limit, int(is_unmatched)]
         peer_counts[age, series, int(is_unmatched)] += holder == PEER
@@ -108,17 +124,28 @@ def _is_widespread(ratios: NDArray[np.float64], parameters: Parameters) -> bool:
 
 @compile_kernel
 def sum_excess(
-    rows: Records, peer_count: int, holder: int, series: int, first_slot: int, last_slot: int
+    rows: Records,
+    peer_count: int,
+    holder: int,
+    series: int,
+    period: tuple[int, int],
+    ratios: NDArray[np.float32],
 ) -> NDArray[np.float64]:
-    """Return the rows of `holder` and `series` in those slots that were expected to match, and the
-    unexpected unmatched ones, by peer. A row with a high limit has little weight."""
-    sums = np.zeros((2, peer_count))
+    """Return three sums by peer, of the rows of `holder` and `series` in the slots of `period`.
+
+    They are the rows that were expected to match and the excess of unmatched ones, in both of which
+    a high limit has little weight, and the `ratios`, which is one rate of `build_ratio_table`.
+    """
+    sums = np.zeros((3, peer_count))
     for row in rows:
         if (row["holder"], row["series"]) == (holder, series) and (
-            first_slot <= row["slot"] <= last_slot
+            period[0] <= row["slot"] <= period[1]
         ):
             share, limit = SHARES[row["share_code"]], SHARES[row["limit_code"]]
             weight = 1 / (1 + 20 * limit)
             sums[0, row["peer"]] += weight * (1 - share)
             sums[1, row["peer"]] += weight * ((row["state"] == UNMATCHED) - share)
+            sums[2, row["peer"]] += ratios[
+                row["share_code"], row["limit_code"], int(row["state"] == UNMATCHED)
+            ]
     return sums

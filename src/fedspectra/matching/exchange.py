@@ -97,7 +97,7 @@ class Exchange:
         self._add_rows(slot, export, accepted, {peer.index for peer in starting})
 
         directory.request_keys(counterparties)
-        results, status = [], self.matcher.get_status()
+        results, status = [], self.matcher.get_status(known)
         for peer, channel in channels.items():
             groups = (export.groups if channel.sent_count else histories).get(peer.index, [])
             groups = [each for each in groups if each.key_kind in channel.peer_key_kinds]

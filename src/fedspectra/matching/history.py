@@ -49,6 +49,9 @@ class KnownFaults(NamedTuple):
     """By holder: the rate of an open fault that is not excluded, as too little would remain."""
     is_accepted: bool = False
     """Whether an operator has accepted a difference, so that only a rise is a fault."""
+    latest_slots: range = range(0)
+    latest_rate: float = 0.0
+    """With `latest_slots`: the latest incident that was not accepted, whatever has found it."""
 
 
 class PairHistory(NamedTuple):

@@ -10,7 +10,13 @@ from fedspectra.matching.alarms import NO_ALARM, Alarm, AlarmState, KnownFault
 from fedspectra.matching.baseline import SUMS_SHAPE, compute_baseline, sum_healthy_counts
 from fedspectra.matching.envelopes import Episode, Status
 from fedspectra.matching.episodes import MAX_EPISODE_COUNT, find_episodes
-from fedspectra.matching.evidence import FAULT_RATES, build_ratio_table, sum_excess, sum_ratios
+from fedspectra.matching.evidence import (
+    FAULT_RATES,
+    build_ratio_table,
+    find_rate_index,
+    sum_excess,
+    sum_ratios,
+)
 from fedspectra.matching.expectations import BATCH, EPISODE, Expectations, rate_rows
 from fedspectra.matching.history import NO_ROWS, KnownFaults, PairHistory
 from fedspectra.matching.history_faults import find_history_faults
@@ -129,16 +135,23 @@ class Matcher:
         self._progress.record_rows(slot, self._ledger.rows, rows, matches)
         self._lateness.record_rows(self._ledger.rows, rows, matches, watermarks)
 
-    def get_status(self) -> Status:
-        """Return the status for the peers, with the shares of the latest `assess_rows`."""
-        elapsed = self._slot - self._assessed_slot
-        episodes = tuple(
-            (holder, min(first + elapsed, WINDOW_SLOTS), last and last + elapsed, rate)
-            for holder, first, last, rate in self._episodes
-            if last + elapsed < WINDOW_SLOTS
+    def get_status(self, known: KnownFaults) -> Status:
+        """Return the status for the peers, with the results of the latest `assess_rows`."""
+        slot, elapsed = self._slot, self._slot - self._assessed_slot
+        episodes = [
+            (holder, first_age + elapsed, last_age and last_age + elapsed, rate_index)
+            for holder, first_age, last_age, rate_index in self._episodes
+        ]
+        # The bank's own tests can find a fault that is too weak for an episode.
+        if slots := known.latest_slots:
+            ages = max(slot - slots[0], 0), max(slot - slots[-1], 0)
+            episodes += [(holder, *ages, find_rate_index(known.latest_rate)) for holder in HOLDERS]
+        recent = tuple(
+            (holder, min(first_age, WINDOW_SLOTS), last_age, rate_index)
+            for holder, first_age, last_age, rate_index in episodes
+            if last_age < WINDOW_SLOTS
         )
-        watermark = self._progress.predict_watermark(self._slot)
-        return Status(self._slot, watermark, self._shares, episodes)
+        return Status(slot, self._progress.predict_watermark(slot), self._shares, recent)
 
     def assess_rows(self) -> dict[int, Fault | None]:
         """Return the fault that each holder's rows show.
@@ -207,14 +220,22 @@ class Matcher:
         alarm = state.find_alarm(slot, ratios[holder], limits, weight)
         if alarm.direction != NO_ALARM:
             rows, period = self._ledger.rows, (slot - alarm.age, slot - alarm.last_age)
-            counts, excess = sum_excess(rows, len(self._counts), holder, alarm.direction, *period)
+            table = self._ratio_table
+            counts, excess, evidence = sum_excess(
+                rows,
+                len(self._counts),
+                holder,
+                alarm.direction,
+                period,
+                table[..., alarm.rate_index],
+            )
             # Without rows yet, as after a restart, this is the rate of the hypothesis.
             rate = (excess.sum() + FAULT_RATES[alarm.rate_index]) / (counts.sum() + 1)
             fault = Fault(float(np.clip(rate, FAULT_RATES[0], 1)), alarm.age)
             if (known := state.known_fault) and alarm.age >= slot - known.slot:
                 fault = fault._replace(age=slot - known.onset)
             else:
-                worst_peer, table = int(excess.argmax()), self._ratio_table
+                worst_peer = int(evidence.argmax())
                 others = sum_ratios(rows, expectations, table, worst_peer, parameters)[holder]
                 weight *= parameters.single_peer_factor
                 if not state.confirm_alarm(slot, others[: alarm.age + 1], limits, weight):

@@ -70,7 +70,6 @@ class Parameters(NamedTuple):
     """That factor lasts for so many more slots. A fault that returns in them is intermittent."""
     intermittent_recovery_slots: int = 24
     recovery_level: float = 8.0
-    lower_recovery_factor: float = 2.0
     recovery_slots: int = 7
     """A fault has ended after this many slots with `recovery_level` of evidence against it."""
     history_deviation: float = 3.5

@@ -120,7 +120,12 @@ class MatchingSession:
                 rates = _get_open_rates([incident])
             else:
                 periods.append(period)
-        return KnownFaults(periods, rates, any(each.is_accepted for each in incidents))
+        known = KnownFaults(periods, rates, any(each.is_accepted for each in incidents))
+        if not incidents or (latest := incidents[-1]).is_accepted:
+            return known
+        return known._replace(
+            latest_slots=self._get_excluded_slots(latest), latest_rate=latest.rate
+        )
 
     def _get_excluded_slots(self, incident: Incident) -> range:
         """Return the slots of `incident`, or those before it if it is the accepted new baseline."""
