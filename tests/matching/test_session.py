@@ -81,6 +81,13 @@ def test_shared_defect_at_the_largest_banks_flags_only_those():
     assert_only_incident(Consortium(changes, payments).run_steps(50), 30, None, BANK_IDS[:3])
 
 
+def test_banks_that_lose_the_same_counterparties_do_not_get_those_flagged():
+    is_lost = pl.col("src_bank").is_in(BANK_IDS[7:]) | pl.col("dst_bank").is_in(BANK_IDS[7:])
+    changes = dict.fromkeys(BANK_IDS[:3], lambda rows: rows.filter(~is_lost | (STEP < 30)))
+    consortium = Consortium(changes, create_payments(10, 600, 55)).run_steps(55)
+    assert_only_incident(consortium, 30, None, BANK_IDS[:3])
+
+
 def test_disagreement_with_one_counterparty_flags_neither_bank():
     is_lost = (STEP > 20) & ((pl.col("src_bank") == "bankb") | (pl.col("dst_bank") == "bankb"))
     consortium = Consortium({"banka": lambda rows: rows.filter(~is_lost)}).run_steps()
@@ -111,6 +118,23 @@ def test_late_rows_flag_nobody(arrival_step):
     consortium = Consortium({"banka": lambda rows: rows.with_columns(step=arrival_step)})
     assert not consortium.run_steps().get_incidents()
     assert STEP_COUNT in consortium.scored_steps["banka"]
+
+
+def test_slow_batch_credits_that_carry_the_time_of_their_debits_flag_nobody():
+    is_batch = select_faulty(0.4, 1, STEP_COUNT)
+
+    def delay_credits(name, delay):
+        is_delayed = is_batch & (pl.col("dst_bank") == name) & (pl.col("src_bank") != "bankf")
+        return lambda rows: rows.with_columns(step=STEP + delay * is_delayed)
+
+    changes = {name: delay_credits(name, 90 if name == "banka" else 20) for name in BANK_IDS[:6]}
+    assert not Consortium(changes).run_steps().get_incidents()
+
+
+def test_partial_loss_of_instant_credits_is_flagged():
+    is_lost = select_faulty(0.3, 30, 70) & (pl.col("dst_bank") == "banka")
+    consortium = Consortium({"banka": lambda rows: rows.filter(~is_lost)}).run_steps(60)
+    assert_only_incident(consortium, 30, None, max_delay=12)
 
 
 def test_payday_at_a_bank_that_books_payrolls_as_one_debit_flags_nobody():

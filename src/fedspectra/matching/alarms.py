@@ -80,7 +80,7 @@ class AlarmState:
         """Record that `alarm` is the verdict of `slot`."""
         was_open, self.is_open = self.is_open, alarm.direction != NO_ALARM
         if self.is_open and not was_open:
-            self._is_intermittent = self.has_just_closed(slot)
+            self._is_intermittent = slot - alarm.age - self.end_slot <= self._parameters.pause_slots
         if was_open and not self.is_open and alarm.last_age != _NO_AGE:
             self.end_slot, self._closed_slot, self.known_fault = slot - alarm.last_age, slot, None
 

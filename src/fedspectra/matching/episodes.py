@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 from fedspectra.kernels.compilation import compile_inline_kernel, compile_kernel
 from fedspectra.matching.evidence import RATE_COUNT
 from fedspectra.matching.expectations import NO_SERIES
-from fedspectra.matching.ledger import CREDIT, HOLDERS, UNMATCHED, WINDOW_SLOTS, Records
+from fedspectra.matching.ledger import CREDIT, HOLDERS, PEER, UNMATCHED, WINDOW_SLOTS, Records
 from fedspectra.matching.parameters import Parameters
 
 MAX_EPISODE_COUNT = 8
@@ -48,7 +48,9 @@ def find_episodes(
     episodes = [(0, 0, 0, 0)][:0]
     for index, (holder, first, last) in enumerate(periods):
         evidence = _compute_common_evidence(by_peer[index], parameters.vendor_share)
-        if evidence.max() >= parameters.common_level:
+        if holder == PEER and _count_lost_peers(by_peer[index], parameters.episode_level) > 1:
+            episodes.append((holder, first, last, RATE_COUNT - 1))
+        elif evidence.max() >= parameters.common_level:
             episodes.append((holder, first, last, int(evidence.argmax())))
     while len(episodes) > MAX_EPISODE_COUNT - len(HOLDERS):
         _merge_nearest(episodes)
@@ -87,6 +89,18 @@ def _find_periods(ratios: NDArray[np.float32], level: float) -> list[tuple[int, 
                 periods.append((age, last_age))
             state, last_age = source, age + 1
     return periods
+
+
+@compile_kernel
+def _count_lost_peers(ratios: NDArray[np.float32], level: float) -> int:
+    """Return the peers of `ratios` [peer, rate] with `level` of evidence for the highest rate.
+
+    A peer's extra rows leave its true ones matched, so it is this bank that has lost a partition.
+    """
+    count = 0
+    for by_rate in ratios:
+        count += by_rate[-1] >= level and by_rate.argmax() == RATE_COUNT - 1
+    return count
 
 
 @compile_kernel

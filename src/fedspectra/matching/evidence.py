@@ -78,7 +78,7 @@ def sum_ratios(
         if not _is_widespread(recent_ratios[holder], parameters):
             _limit_ratios(ratios[holder, : parameters.unreported_slots], 0.0)
     # An altered row is also a missing one. That takes the place of the bank's own debits.
-    ratios[OWN, :, BATCH] = parameters.altered_share * ratios[PEER, :, CREDIT]
+    ratios[OWN, :, BATCH] = ratios[PEER, :, CREDIT]
     return ratios
 
 

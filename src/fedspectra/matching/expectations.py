@@ -150,9 +150,12 @@ def _rate_row(
 @compile_inline_kernel
 def _get_due_age(row: np.void, expectations: Expectations) -> int:
     """Return the slots from `row` to the other bank's watermark, or less than 0 if it isn't due."""
-    if expectations.slot - row["slot"] >= WINDOW_SLOTS:
+    age = expectations.slot - row["slot"]
+    if age >= WINDOW_SLOTS:
         return -1
     if row["holder"] == OWN:
+        if expectations.export_gaps[age] > WINDOW_SLOTS:
+            return -1  # It can be so old that its counterpart has expired.
         return int(expectations.peer_watermarks[row["peer"]] - row["slot"])
     due_age = int(expectations.latest_slot - row["slot"])
     return due_age if due_age >= 0 and expectations.is_due[due_age] else -1

@@ -14,9 +14,9 @@ ACCOUNTS, REFERENCE = KEY_KINDS = 0, 1
 """What a hash covers: both accounts and the amount, or `end_to_end_id`."""
 WINDOW_SLOTS = 3 * SLOTS_PER_DAY // 2
 """The age up to which a row is evidence."""
-PENDING_SLOTS = 5 * SLOTS_PER_DAY
-"""The age up to which a debit can match. Batch clearing can pause for a weekend and two holidays.
-A credit can only within `WINDOW_SLOTS`, or else old ones would take the debits in flight."""
+PENDING_SLOTS = 7 * SLOTS_PER_DAY
+"""The age up to which a debit can match. Batch clearing can pause for four days, and then the
+export. A credit can only within `WINDOW_SLOTS`, or else old ones would take debits in flight."""
 PROMPT_SLOTS = 6
 MAX_LEAD = 255
 

@@ -32,7 +32,7 @@ from fedspectra.matching.ledger import (
 )
 from fedspectra.matching.parameters import Parameters
 from fedspectra.matching.progress import ExportProgress, PeerLateness
-from fedspectra.matching.shares import SHARES, SHARES_SHAPE, encode_shares
+from fedspectra.matching.shares import CODE_COUNT, SHARES, SHARES_SHAPE, encode_shares, pool_shares
 from fedspectra.protocol.evidence import SLOTS_PER_DAY
 
 _NO_PEER = -1
@@ -70,7 +70,7 @@ class Matcher:
         self._baseline = compute_baseline(self._counts, parameters)
         self._peer_slots, self._peer_watermarks = np.zeros(1, np.int64), np.zeros(1, np.int64)
         self._peer_shares = np.zeros((1, *SHARES_SHAPE), np.uint8)
-        self._shares = self._peer_shares[0].tobytes()
+        self._shares = np.full(SHARES_SHAPE, CODE_COUNT - 1, np.uint8).tobytes()
         self._peer_episodes = np.zeros((1, MAX_EPISODE_COUNT), EPISODE)
         self._episodes: tuple[Episode, ...] = ()
         """With `_shares`: what `assess_rows` has found in `_assessed_slot`."""
@@ -171,7 +171,7 @@ class Matcher:
             self._lateness.compute_shares(),
             self._peer_slots,
             self._peer_watermarks,
-            self._peer_shares,
+            pool_shares(self._peer_shares, self._peer_slots > 0),
             self._peer_episodes,
         )
         rate_rows(rows, expectations, parameters)

@@ -56,9 +56,8 @@ class Parameters(NamedTuple):
     """The most that a slot adds to an alarm that rests on the peers' debits alone."""
     slow_slot_limit: float = 0.4
     """The most evidence of a slot whose rows a posting outage could explain."""
-    altered_share: float = 1.0
     support_share: float = 0.8
-    """The peers' debits and batches can add this share of the evidence of the other credits."""
+    """Debits, batches and missing rows can add this share of the evidence of prompt credits."""
     own_row_weight: float = 1.2
     """Multiplies the evidence of the bank's own rows, which its own lateness cannot cause."""
     alarm_level: float = 11.0
@@ -67,11 +66,13 @@ class Parameters(NamedTuple):
     open_level_factor: float = 0.6
     """Multiplies `alarm_level` while there is an alarm, so that a weak one does not flap."""
     return_slots: int = 36
-    """That factor lasts for so many more slots. A fault that returns in them is intermittent."""
-    intermittent_recovery_slots: int = 24
+    """That factor lasts for so many more slots."""
     recovery_level: float = 8.0
     recovery_slots: int = 7
     """A fault has ended after this many slots with `recovery_level` of evidence against it."""
+    pause_slots: int = 14
+    intermittent_recovery_slots: int = 24
+    """That replaces `recovery_slots` if the fault has returned after at most `pause_slots`."""
     history_deviation: float = 3.5
     """A share in the history must exceed its limit by so many standard errors."""
     lasting_rates: tuple[float, float] = (0.01, 0.17)

@@ -25,13 +25,24 @@ SHARES_SHAPE = (2, len(_AGE_EDGES) - 1)
 to export, and that of its debits which did not match promptly, without the most discordant peer."""
 
 _SMOOTHING_ROWS = 10
-"""The weight of the next older age bin in a bin's share."""
+"""The weight of the next older age bin in a bin's share. Without rows, all debits are in flight."""
 
 
 @compile_inline_kernel
 def encode_share(share: float) -> int:
     """Return the code of `share`, which can exceed 1."""
     return min(int(np.sqrt(share) * CODE_COUNT), CODE_COUNT - 1)
+
+
+def pool_shares(codes: NDArray[np.uint8], has_status: NDArray[np.bool_]) -> NDArray[np.uint8]:
+    """Return the `codes` of each peer, with at least the median `IN_FLIGHT` of those `has_status`.
+
+    If most peers clear in batches, so may one whose other counterparties are few or quick.
+    """
+    pooled = codes.copy()
+    if len(known := np.sort(codes[has_status, IN_FLIGHT], axis=0)):
+        pooled[:, IN_FLIGHT] = np.maximum(codes[:, IN_FLIGHT], known[len(known) // 2])
+    return pooled
 
 
 @compile_kernel
@@ -46,7 +57,7 @@ def encode_shares(
         if row["holder"] == OWN and row["direction"] == DEBIT and is_due and state != DISCARDED:
             counts[AGE_BINS[age], 0, peer] += 1
             counts[AGE_BINS[age], 1, peer] += state != PROMPT
-    codes, share = np.zeros(SHARES_SHAPE, np.uint8), 0.0
+    codes, share = np.zeros(SHARES_SHAPE, np.uint8), 1.0
     for age_bin in range(SHARES_SHAPE[1] - 1, -1, -1):
         debits, failures = counts[age_bin]
         worst = np.argmax(failures)
