@@ -32,7 +32,7 @@ Most causes were of one type: a test took a few rows for the rate of a bank that
 | `thinning`, 2 | A fall at a local midnight, which is no night in UTC | It needs half of the mean volume, not a quarter |
 | `silent_banks`, 1 | A deviation of 4 for half an hour | A drift of 4.25. Faults have 5.4 or more |
 
-Not fixed: an export that really stalls for over a day, about 0.2 per 400 bank-days here; `thinning` at the end of a payday or of a backlog, which
+Not fixed: an export that really stalls for over a day, once in these batches; `missing_backlog` after a pause with too high a forecast, once; `thinning` at the end of a payday or of a backlog, which
 counts cancel; and an outage whose credits keep the payer's time, which is a known issue.
 
 Failed:
@@ -47,7 +47,7 @@ Failed:
 |---|---|
 | One missing id of a counter without gaps is a Poisson event; `repeated_ids` 4 and 0.25, `identical_rows` 8 and 0.5 | With all changes above, on 77 faults of `clearing_network` and `held_out`: the same 48 caught, 37 in time for 36, and 55.0% of the rounds for 50.1%. The thresholds alone gained 0.2 points on 261 faults |
 | An alarm needs as many healthy slots as it took faulty ones | 0.6 points of rounds, but 27% of the flags outlast their fault by an hour, for 18%. Not adopted |
-| The likelihood ratio of a weaker fault: `max(z - d, f * (z - f * d))` with `f` of 0.6 or 0.4, for nine statistics and three sizes of banks | At most 3 more catches, and only where healthy banks alarm too. Not adopted |
+| The likelihood ratio of a weaker fault: `max(z - d, f * (z - f * d))` with `f` of 0.6 or 0.4, for nine statistics and three sizes of banks | Three more catches by `new_pairs`, whose healthy banks then alarm too, and one by `time_gaps`. Not adopted |
 
 Not built, because each would gain under half a point and matching sees the same rows: a lost period at a bank with dates only, and copies of rows
 that are older than 25 hours. Full windows, the accounts table and the updates keep their own alarm rules.
