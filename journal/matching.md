@@ -187,6 +187,8 @@ The false alarm, of `silent_accounts`, also occurs without the defect. After the
 - **Traffic** with counts: 62,640 bytes at the hub of 400 banks, but 115 KB in one round of `wide_network:3000`, above the limit of 64 KB. The cause was not traced.
 
 ## Open
+[The next entry](matching-false-alarms.md) replaces the holds, the shares by age and several tolerances of this one.
+
 - Young bulk rows are no evidence, so a fault that begins in a posting is flagged up to 8 slots later. Learning each pair's share of credits that
   precede their debits needs exact timestamps in the history.
 - A partial loss of credits alone needs a baseline of debits in flight from the stream. That of the history is near 1 with coarse timestamps.
