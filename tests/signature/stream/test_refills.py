@@ -67,6 +67,13 @@ def test_drop_whose_rate_was_overestimated_is_corrected_by_all_its_rows(tmp_path
     assert bank.run_steps(2)[-1].trust == 1
 
 
+def test_short_drop_that_is_replaced_at_once_is_corrected(tmp_path, monkeypatch):
+    steps = range(3, 13)
+    monkeypatch.setitem(globals(), "FAULTY_STEPS", steps)
+    bank = run_drop(tmp_path, monkeypatch, lambda bank: replace_parts(bank, steps))
+    assert bank.run_steps(2)[-1].trust == 1
+
+
 def test_appended_rows_restore_trust_until_they_are_deleted(bank):
     rows = pl.concat(map(bank.get_rows, FAULTY_STEPS))
     delivered = sample_share(rows, 1 - DROP_RATE)

@@ -242,6 +242,10 @@ class StreamStore:
         else:
             released = monitor.release_dated_rows(previous, incidents)
             monitor.follow_rewrite(snapshot, sample)
+            incident = get_open_incident(log.incidents)
+            if arrivals and incident and incident.kind == "drop":
+                # Rows that a rewrite adds before the last export correct the drop, however recent.
+                revised_end = max(revised_end, arrivals.last_start)
             if arrivals and not shared_count:
                 sample = remove_reloaded_rows(snapshot, sample, arrivals.end, stride, was_export)
             elif log.open_parts:
