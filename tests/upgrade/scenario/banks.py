@@ -83,6 +83,9 @@ class Bank:
         self.config_path = directory / "bank.toml"
         self.snapshot_directories = sorted(source_directory.iterdir())
         (directory / "labels").mkdir(parents=True)
+        # Release 0.1 refuses a directory without part files.
+        labels = pl.read_parquet(min(source_directory.glob("*/labels.parquet")), n_rows=0)
+        labels.write_parquet(directory / "labels" / "labels_0000.parquet")
         self.table = DirectoryTable(directory / "transfers")
         self.fault, self.settings, self.webhook_setting = None, BANK_COLUMNS, ""
         self.delivered_parts, self.faulty_part_numbers = {}, []
