@@ -14,11 +14,13 @@ alarms, which were tuned on those seeds, are not in them.
 | The detector loses a third of its lines | 13,300, and only because reconciliation moved out | Missed | The same |
 | A vendor's defect; 64 KB per update | 82 of 83 caught; 63 KB at the hub, but once 115 KB | Met; missed | [matching](matching.md) |
 | Repair: 90% precision, 60% of the loss | 97%; 34%, before it used unmatched rows | Met; missed | [rows](row-evidence.md) |
-| 10,000 banks: a round in 5 s | 7.8 s, twice. Not measured at 1 Gbit/s | Missed | [workers](worker-processes.md) |
-| Failover in 10 s more; restart in 45 s; 6 GiB | 1.4-2.0 s; 29-33 s; 3.8 GiB | Met | The same |
-| Beside Flower: 3 times per round, twice the rounds | 2.3; 1.5 | Missed | The same |
-| A year's backup in 30 GB; `verify` in 20 minutes | The packs' size, 30 GB on 0.2; 46 minutes, extrapolated on a busy machine | Estimated; missed | [administration](administration.md) |
-| A year of packs at 10,000 banks in 130 GB | Not measured | Open | |
+| 10,000 banks: a round in 5 s | Medians of 5.0, 5.4 and, on a busy host, 7.2 s | Missed narrowly | [critical path](critical-path.md) |
+| Failover in 10 s more, or 2.5 s at 400 banks; restart in 45 s; 6 GiB | 2.2-2.5 s, 1.3-1.8 s; 28-29 s; 4.6 GiB | Met | The same |
+| Beside Flower: 3 times per round, twice the rounds | 2.1-2.7; 1.4-1.7 | Missed | The same |
+| A year's backup in 30 GB; `verify` in 20 minutes; packs of 10,000 banks in 130 GB | 31 GB; 22 minutes; 448 GB. All are projected | Missed | The same |
+| 12,000 of the largest reports commit | In 35 s and 8.4 GiB, without incidents | Met | The same |
+| `status`, metrics and dashboard of 10,000 banks in 1 s | On a busy machine 0.1 to 0.6 s, but the `status` command 1.5 s, and a bank's page about 1.2 s by extrapolation | Partly met | The same |
+| 1.3 times the bound at 1 Gbit/s; no worse at 50 Mbit/s | 1.65 times; 9% slower than 0.3. A cut-off aggregator adds 11 s there, and a lost site 29 s | Missed | [three sites](three-sites.md) |
 | 40M accounts: a part in 1 s, 2 s at p99 | Medians of 0.89, 1.0 and 1.1 s; the slowest of 24 took 2.3 s | At the limit | [latency](part-latency.md) |
 | Every account in 60 s; a peak part in 20 s; a correction in 5 s | 82 s; 19.7 and 25 s; 5.4 and 2.2 s | Missed; at the limit | The same |
 | In 16 GiB | Not built | Open | The same |
@@ -48,6 +50,6 @@ alarms, which were tuned on those seeds, are not in them.
    catches. Nine of `unrecorded_rows` are undiagnosed. Seeds up to 3005 are now tuning seeds.
 2. Counts: slots by arrival time for banks with dates only, and the limits in [count-false-alarms.md](count-false-alarms.md#open).
 3. After an accepted drop, a full correction can leave an incident open, probably through `late_rows`.
-4. Scale: let the workers write and replicate segments. Scoring: node-major storage, and the client's messages for `serve`.
+4. Scale: let the workers write and replicate segments, and pack several large versions per frame. Scoring: node-major storage, and the client's messages for `serve`.
 
 Raised in this round already: head 5, detector state 5, rules 4, graph store 4, row order 2, stream log 3, examples 3.

@@ -98,6 +98,8 @@ Banks uploaded 300, 304 and 300 times before, and 321, 301 and 311 times after.
 
 ## Left
 
+[The critical path](critical-path.md) and [three sites](three-sites.md) followed this list.
+
 - **The round misses its target.** A replica's own loop spends about 1.2 ms per bank, on two to five requests, and its profile
   is flat. Workers would have to write and replicate the segments, and forward mailbox requests themselves.
 - Beside Flower the speed-ups are 2.3 and 1.5, where the targets are 3 and 2.

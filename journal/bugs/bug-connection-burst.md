@@ -1,6 +1,6 @@
 # A burst of connections made banks repeat their handshakes
 
-K26, found by a model running benchmarks. [Earlier attempts](bug-long-history-and-memory.md) found the cause. **Partly fixed.**
+K26, found by a model running benchmarks. [Earlier attempts](bug-long-history-and-memory.md) found the cause. **Fixed.**
 
 - **Symptom.** When 1,000 banks connected to one busy replica at once, that round took up to minutes.
 - **Cause.** The replica began all handshakes in one iteration of its event loop, and sent no interim reply meanwhile.
@@ -23,5 +23,15 @@ on 32 cores. The variants alternated, and other programs used the same cores.
 
 With three busy loops, the earlier code was stopped after more than a minute, and the new code was not run.
 
-**Still open.** A bank that waits in the queue for over 2.5 s connects again, and the replica cannot send it an interim reply before its handshake.
-A longer timeout would slow the failover from a dead host. `tests/coordinator/load/test_connection_burst.py` is still expected to fail.
+**Left by that.** A bank that waited in the queue for over 2.5 s connected again, and the replica cannot send it an interim reply before its handshake.
+A longer timeout would slow the failover from a dead host.
+
+## The bank keeps its attempt
+
+A timeout now moves the request on, but leaves the connection attempt running. The next request to that replica takes it over, unless it is
+10 s old, so the failover is as fast as before and the bank keeps its position in the queue. Only banks and operators do this: a peer's stale attempt
+could delay a recovery.
+
+That alone left 63 handshakes for 30 banks. Batches grew with the previous iteration's time, so handshakes of 150 ms kept them at 16, and
+connected banks timed out. A bound on the iteration's time was tried, but gave one handshake per iteration to a loop that is busy with other work. The
+spacing now follows the measured cost of a handshake. The test passes and has lost its mark. Each half was not run alone on real processes.
