@@ -4,11 +4,13 @@ import asyncio
 
 import pytest
 
+from fedspectra.coordinator import checkpoints
 from fedspectra.coordinator.replica import Replica
 from fedspectra.coordinator.restore import restore_replica
 from fedspectra.coordinator.server import serve_https
 from fedspectra.coordinator.storage.checkpoint import read_checkpoint
 from fedspectra.operator import replica_changes
+from fedspectra.operator.change_waits import wait_for_phase
 from fedspectra.operator.replica_changes import remove_replica
 from fedspectra.protocol.errors import InputError
 from tests.support.coordinator.restore.steps import stop_cluster
@@ -17,7 +19,7 @@ from tests.support.operator.replica_changes import run_consortium
 from tests.support.operator.restore_during_changes import (
     commit_version,
 )
-from tests.support.polling import wait_until
+from tests.support.polling import TIMEOUT, wait_until
 
 
 async def begin_leaving(cluster, operator, action):
@@ -105,3 +107,20 @@ async def test_copy_of_a_removed_survivor_is_restored(tmp_path, is_complete):
             await cluster.start_replicas(1, 2, 3, 4)
             await remove_replica(operator, config.name)
             await assert_continues_history(cluster, expected)
+
+
+async def test_removal_that_is_repeated_right_after_the_member_has_left_completes(
+    tmp_path, monkeypatch
+):
+    # So the repetition precedes the first periodic save that fails without etcd.
+    monkeypatch.setattr(checkpoints, "_REFRESH_INTERVAL", 600)
+    async with run_consortium(tmp_path, "a", 5) as (cluster, operator):
+        await commit_version(cluster)
+        await begin_leaving(cluster, operator, "remove-replica")
+        await wait_for_phase(operator, await operator.get_configuration())
+        await wait_until(lambda: not cluster.replicas[0].member.is_ready)
+        await cluster.submit("a", 1)
+        await operator.wait_for_version(2)
+        async with asyncio.timeout(TIMEOUT):
+            await remove_replica(operator, cluster.replicas[0].config.name)
+        assert len((await operator.get_configuration()).replicas) == 4

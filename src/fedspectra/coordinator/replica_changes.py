@@ -10,6 +10,8 @@ from fedspectra.protocol.configuration import ChangeProgress, Configuration, Rep
 from fedspectra.protocol.errors import UnavailableError
 from fedspectra.transport.progress import fetch_progress
 
+_SAVE_TIMEOUT = 30.0
+
 
 async def advance_change(replica: Replica, configuration: Configuration) -> ChangeProgress:
     """Take the current phase of `configuration.change` as far as it can go now.
@@ -26,9 +28,12 @@ async def advance_change(replica: Replica, configuration: Configuration) -> Chan
         names = set(configuration.names) - synchronized_names - {configuration.leaving_name}
         reasons = [_describe_delay(name, reports.get(name)) for name in sorted(names)]
         return ChangeProgress(waiting_reason="; ".join(reasons))
-    if configuration.leaving_name in reports:
+    peer_urls = {each.peer_url for each in await membership.list_members(gateway)}
+    if configuration.leaving_name in reports and peer_urls - configuration.remaining_peer_urls:
         # Its disk may become the source of a restore, and cannot follow etcd after the removal.
-        await replica.checkpoints.request_latest_save(configuration.leaving_name)
+        with contextlib.suppress(TimeoutError):  # A concurrent request has removed its member.
+            async with asyncio.timeout(_SAVE_TIMEOUT):
+                await replica.checkpoints.request_latest_save(configuration.leaving_name)
     members = await membership.list_members(gateway)
     await replica.metadata.write_barrier()
     if replica.config.configuration.current.sequence != sequence:
