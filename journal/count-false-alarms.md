@@ -66,6 +66,48 @@ Wrong guesses:
 - Taking the share of batches from all references underestimated it where the largest one has the payer's time too.
 - Late rows of a clock that goes back, and a bank whose batch rows have only dates, looked like credits with the payer's time.
 
+## A delay at the clearing house
+No generator has one, so I added it to the tests' network: for 100 minutes, a share of all payments waits, and is released over the next hour. Every bank then lacks credits, and later debits.
+Marks did not help, because a reference whose own references are all marked has no evidence, and removes its mark. But each bank also has an excess in the other direction, which a loss does not cause.
+A one-sided deficit must now exceed 1.5 times that excess, within a margin of 2. Of 160 banks in 20 networks, with shares of 5% to 80%, 76 were flagged before and 4 are now. Those are an expected failure.
+It changed no catch of 72 injected drops.
+
+Three more causes came from other tuning seeds, with one alarm each:
+
+| Cause | Change |
+|---|---|
+| A posting of credits and direct debits with an effect of 0.54, just below the limit | A spike in volume needs half of that effect |
+| A history that begins with last week's credits, and ends with a weekend's debits, has an excess in all pairs | The median day must have half of it |
+| Unmarked postings scatter the pairs of a bank with 8 times the rows | The error of `misrouted_rows` follows the daily dispersion without a cap |
+
+The daily difference that a baseline may contain is now weighted by each day's precision. On `clearing_network` its 2% and 98% quantiles were -0.14 and 0.11 at healthy banks, from Mondays, and are -0.05 and 0.06.
+
+## Results
+The same replay of the counts alone, one run each.
+
+| Seeds | Code | Drops: caught; in time | False alarms | Healthy bank-days |
+|---|---|---|---|---|
+| `clearing_network` 3400 to 3410, unused | 690d5c58 | 52; 25 of 105 | **0** | 570 |
+| `clearing_network` 3300 to 3315, before their one alarm was fixed | 15fc616e | 51; 15 of 97 | 1, daily | 871 |
+| `clearing_network` 3320 to 3322 with 8 times the rows, before their one alarm was fixed | The one before the last change | 23; 14 of 46 | 1, `misrouted_rows` | 144 |
+| `held_out` 3320 and 3321, 0.3M to 1.5M accounts | The same | 5; 1 of 12 | 0 | 36 |
+| `instant_rail` 3320 with 4 times the rows | The same | 8; 8 of 8 | 0 | 32 |
+| `mixed_rails` 3320 with 3 times the rows | The same | 5; 3 of 7 | **1, not fixed** | 33 |
+
+The target of 0.2 per 400 bank-days is one alarm in 2,000, which these runs are too short to confirm. Each new batch of seeds or scale brought about one new cause, so the whole
+table is the better estimate: 3 in 1,690, or 0.7 per 400, against 8 on the first tuning seeds. f4a7bf97 was not run on these seeds. On the unused ones, one healthy peak reached 4.9.
+
+With the own tables and the generators' faults, on tuning seeds from 3000 and without matching:
+
+| f4a7bf97; the code before the last change | Faults | Caught | In time | Flags that last an hour longer |
+|---|---|---|---|---|
+| `mixed_rails` (3 seeds) | 46 | 30; 30 | 23; 23 | 12%; 4% |
+| `held_out` (4) | 21 | 9; 9 | 7; 7 | 50%; 50% |
+| `wide_network` (1) | 19 | 16; 16 | 14; 13 | 12%; 0% |
+| `generated` (1) | 17 | 16; 16 | 13; 13 | 17%; 8% |
+
+The later flag is a lost direction at a bank with 40 rows per slot, after 6 slots in place of none. So recall is unchanged, and nothing was gained on faults of the history.
+
 ## Identical observations
 The former expected failure had one bank whose credits begin to be late after its start, in a network without any batch. Until the late rows arrive, those are
 the counts of `test_fault_opens_one_incident_at_its_bank_until_it_is_fixed` with lost credits, which must be flagged. The test now has a network with batches.
@@ -73,8 +115,14 @@ the counts of `test_fault_opens_one_incident_at_its_bank_until_it_is_fixed` with
 ## Full windows
 `benchmarks.reconciliation` flagged 42 of 213 faults without counts, where 0.2 had 176. The detector had not regressed. The benchmark computed each signature without the
 previous export and the origin of the volume, which a client passes, so no test against a bank's history could run.
+With them it flags 201 without counts and 208 with them, and 7 of 3,387 healthy snapshots either way, where 0.2 reported none. Those seven were not traced.
+
+`benchmarks.detection` on seed 9800, with 100 banks per consortium, gave the same recall and the same false flags as release 0.3 on `held_out`, `generated` and `public` with two rounds
+per snapshot. With one round, one fault of `held_out` was lost: 40.6% against 41.2% in the first snapshot.
 
 ## Open
+- At the end of a payday in `mixed_rails` with 3 times the rows, most references had posted for over half an hour. Their slots were no longer marked, probably because the burst had become the median of their last hour.
+  One bank alarmed, and three others reached 4.1 to 4.3. A larger lasting error did not remove the alarm.
 - Banks with dates only have no slots. Their deliveries have arrival times, which could serve as slots after some hours of observation. Not built.
 - The misses that began in the history were below the daily limits: a lost channel of 18% to 30% and truncated pages of 24%, against 20% for a deficit that all pairs share and 30% otherwise.
   Healthy banks share deficits of 13%, so I left the limits.

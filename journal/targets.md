@@ -11,7 +11,9 @@ alarms, which were tuned on those seeds, are not in them.
 | 95% with everything declared | 94% of 72, with 10 false alarms in 170 bank-days | Missed | The same |
 | Under 0.5% of healthy rounds below a trust of 0.5 | 1.8% | Missed | The same |
 | Half of 52% of the faulty rows at a trust above 0.5 | 12% | Met | The same |
-| The detector loses a third of its lines | 13,300, and only because reconciliation moved out | Missed | The same |
+| Counts cause 0.2 false alarms per 400 bank-days | Counts alone, mostly at large banks: none in 570 unused bank-days; 0.7 over all 1,690 later ones, of which one cause is open | Not confirmed | [counts](count-false-alarms.md) |
+| Full windows within 3 points of 0.3's recall | Equal on three families of generators with two rounds; 0.6 points lower on one with one round | Met | The same |
+| The detector loses a third of its lines | 13,300, and only because reconciliation moved out | Missed | [own table](own-table.md) |
 | A vendor's defect; 64 KB per update | 82 of 83 caught; 63 KB at the hub, but once 115 KB | Met; missed | [matching](matching.md) |
 | Repair: 90% precision, 60% of the loss | 97%; 34%, before it used unmatched rows | Met; missed | [rows](row-evidence.md) |
 | 10,000 banks: a round in 5 s | Medians of 5.0, 5.4 and, on a busy host, 7.2 s | Missed narrowly | [critical path](critical-path.md) |
