@@ -74,3 +74,49 @@ a simulated fault. That needs no label and no change to the model, and scoring c
 The last two rows follow a first run on seeds 300 and 301, which I stopped after a fifth of its cases. It had
 recovered 7% of phantoms and 11% of drops, and 46% and 31% without a clean history. The spread between the two
 runs is larger than the intervals, which treat the banks of one model as independent.
+
+## Release 0.4
+
+docs/repair.md has the run of the final source. It was stopped for lack of CPU time, before wrong keys, duplicates, drops and mistaken flags with a clean history.
+The two faults that all 10 banks finished recovered 39 ± 18%, at a precision of 93%. Hiding exactly their injected rows recovers 50%, so the target of 60% needs
+more than finding rows. The benchmark has no counterparties, so the gain from unmatched rows is still not measured.
+
+- **With dates only, the incomplete last day counted as a drop** of up to 90%, and moved a duplicating bank's scores. The latest timestamp is now left out of that comparison.
+- **Twelve true repeats were hidden as copies** in a phantom incident. Copies must now explain 5% of the diagnosed rows.
+- **A significance test of the labels' gain was not adopted.** It was meant to stop harmful corrections after a mistaken flag without a clean history. Of 10 healthy banks,
+  the one that lost 0.008 had a z-score of 5.0, and 10 faulty banks had -1.9 to 16. No threshold removes it and keeps those with 1.9 and 4.1, which gained 0.015 to 0.037.
+
+### Figures of 0.2 that left the docs
+The row of phantoms is from [the run before unmatched rows](row-evidence.md#repair).
+
+`python -m benchmarks.repair` runs 19 faults of 20–50%, lasting 1–7 days, at 20 banks of 16,000 accounts from
+two generators. Labels are late, the clean AUPRC is 0.55, and intervals are 95%.
+
+| Fault | AUPRC lost | Recovered | Only if the bank's own evidence flags it | Wrong rows reported |
+|---|---|---|---|---|
+| Duplicates (by hiding alone) | 0.002 | 104±5% | 104% | 99.9% |
+| Phantoms | 0.028 | 34±16% | 31% | 26% |
+| Drops | 0.033 | 16±5% | 7% | |
+| Mixtures | 0.021 | 18±8% | 18% | 76% |
+| Phantoms, no clean history | 0.094 | 19±7% | | 5% |
+| Mixtures, no clean history | 0.074 | 16±7% | | 57% |
+
+Phantoms were [five faults at 10 banks](row-evidence.md#repair). 97% of their reported rows were faulty, and 79% for the
+worst fault. A mistaken flag cost nothing with a clean history, and 0.002 on average without one.
+
+`python -m benchmarks.repair windows --first-seed 200 --seeds 3` has faults of 10–50%, static labels and a
+given diagnosis. Gains beyond the loss come from `imputed`.
+
+| Earlier export | Duplicates | Phantoms | Drops | Mixtures |
+|---|---|---|---|---|
+| Trusted, sliding | 105±15% | 63±10% | 103±14% | 62±7% |
+| Trusted, disjoint | 67±28% | 57±19% | 97±52% | 45±17% |
+| None | 95±23% | 11±15% | 0% | 0% |
+
+Repair runs beside the rounds. `python -m benchmarks.repair.appends` times 288 appends with 30% copies, and
+one `predict`. At 4M accounts on 4 busy AMD EPYC cores, the median round took 1.2 s and the slowest 3.3 s.
+At 40M, only [an earlier version](repair-streams.md#cost) was timed: up to 17 s, and 60 s beside
+`predict`.
+
+A correction takes 44 CPU-seconds at 4M accounts, about hourly. A full export takes 0.5–1.1 CPU-seconds per
+million rows (`python -m benchmarks.repair.scale`). At 40M accounts, it needs about 38 GiB beside `predict`.

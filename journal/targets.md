@@ -14,8 +14,8 @@ alarms, which were tuned on those seeds, are not in them.
 | Counts cause 0.2 false alarms per 400 bank-days | Counts alone, mostly at large banks: none in 570 unused bank-days; 0.7 over all 1,690 later ones, of which one cause is open | Not confirmed | [counts](count-false-alarms.md) |
 | Full windows within 3 points of 0.3's recall | Equal on three families of generators with two rounds; 0.6 points lower on one with one round | Met | The same |
 | The detector loses a third of its lines | 13,300, and only because reconciliation moved out | Missed | [own table](own-table.md) |
-| A vendor's defect; 64 KB per update | 82 of 83 caught; 63 KB at the hub, but once 115 KB | Met; missed | [matching](matching.md) |
-| Repair: 90% precision, 60% of the loss | 97%; 34%, before it used unmatched rows | Met; missed | [rows](row-evidence.md) |
+| A vendor's defect; 64 KB per update | 82 of 83 caught, before matching's last changes; 64 KB by construction, without histories, and 55 KB at the hub | Not measured again; met | [matching](matching-false-alarms.md) |
+| Repair: 90% precision, 60% of the loss | 93% and 39% on two faults at 10 banks; 79% to 100% and 17% to 95% by fault. Without matching | Partly met; missed | [correction](repair-correction.md#release-04) |
 | 10,000 banks: a round in 5 s | Medians of 5.0, 5.4 and, on a busy host, 7.2 s | Missed narrowly | [critical path](critical-path.md) |
 | Failover in 10 s more, or 2.5 s at 400 banks; restart in 45 s; 6 GiB | 2.2-2.5 s, 1.3-1.8 s; 28-29 s; 4.6 GiB | Met | The same |
 | Beside Flower: 3 times per round, twice the rounds | 2.1-2.7; 1.4-1.7 | Missed | The same |
