@@ -50,3 +50,8 @@ for random banks and for the uncut graph, which it had omitted, and in which the
 
 On 0.1, one corrupted bank in 20 did the others no measurable harm even under FedAvg, and a dominant one cost 3 to 4%
 ([tables](model-quality.md#one-corrupted-bank)).
+
+## Result
+
+The docs have about 39,000 words, and miss the aim of 34,000. The two specifications from which an auditor recomputes a weight have 4,900 words and
+could lose no sentence. Plain sentences are longer than the compressed ones that they replace, and the rest is settings, formats, limits and recovery steps.
