@@ -82,6 +82,11 @@ Three more causes came from other tuning seeds, with one alarm each:
 
 The daily difference that a baseline may contain is now weighted by each day's precision. On `clearing_network` its 2% and 98% quantiles were -0.14 and 0.11 at healthy banks, from Mondays, and are -0.05 and 0.06.
 
+## A regression: the start looked like a backlog
+With the hourly mean of the growth, the demo no longer flagged its 10% drop from round 1: that bank sent no daily evidence in 40 rounds. A client's first round
+knows no members, so its counts are empty, and the next one counted all 14 days as growth. That had withheld a deficit for one round, and in the mean takes about 100 to decay.
+The growth now covers only the counterparties that the previous counts had.
+
 ## Results
 The same replay of the counts alone, one run each.
 

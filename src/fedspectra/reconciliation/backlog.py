@@ -32,7 +32,11 @@ def update_backlog(backlog: Backlog, previous: Counts | None, counts: Counts) ->
     """Return `backlog` after the delivery that has turned `previous` into `counts`."""
     if previous is None or not 0 <= (shift := counts.days.end - previous.days.end) < DAY_COUNT:
         return Backlog()
-    earlier, later = (each.days.values.sum(axis=(0, 1), dtype=float) for each in (previous, counts))
+    # The rows with a counterparty that `previous` lacks, as after a start, were there before.
+    earlier, later = (
+        each.days.values[: len(previous.names)].sum(axis=(0, 1), dtype=float)
+        for each in (previous, counts)
+    )
     growth = (later[: DAY_COUNT - shift] - earlier[shift:]).clip(0).sum()
     growth *= counts.days.is_known.sum() / (later.sum() + 1)
     if shift:
