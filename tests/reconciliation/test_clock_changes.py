@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from tests.support.reconciliation import Network, Rounds
+from tests.support.reconciliation import START, Network, Rounds
 
 
 def create_network(seed, share, step_count):
@@ -29,3 +29,11 @@ def test_drop_after_most_clocks_went_back_is_found(faulty_bank):
     network.scale_rows(faulty_bank, 0.9, 55)
     ((name, (incident,)),) = Rounds(network).run_steps().incidents.items()
     assert name == network.ids[faulty_bank] and incident.opened_version > 55
+
+
+def test_absent_reference_keeps_its_offset_if_its_old_counts_recur():
+    network = Network(sizes=(1,) * 6, row_count=3000)
+    network.counts[START + 21 : START + 45] = network.counts[START - 27 : START - 3]
+    rounds = Rounds(network).run_steps(range(4))
+    rounds.run_steps([45], is_present=lambda bank, step: bank != 1)
+    assert rounds.reconcilers["b00"]._list_mirrors()["b01"].offset == 0

@@ -79,7 +79,9 @@ def follow_jumps(
                 _measure_fits(publication, name, mirror, factors[index], each)
                 for each in (shift, 0)
             )
-            gain = moved.max() - max(current[CURRENT_SLOT_COUNT - 1], -JUMP_LOG_LIKELIHOOD / 4)
+            # The likelihood ratios grow with the slot count, so `current` must not cover fewer.
+            slot_count = max(int(moved.argmax()) + 1, CURRENT_SLOT_COUNT)
+            gain = moved.max() - max(current[slot_count - 1], -JUMP_LOG_LIKELIHOOD / 4)
             groups[shift].append((index, mirror, min(gain, 2 * max(moved.max(), 0))))
     is_in_doubt = np.zeros(len(mirrors), np.bool_)
     for shift, group in groups.items():
