@@ -117,6 +117,7 @@ later one replaced. [Targets](targets.md) has each target beside its measurement
 
 ## Reviews and leads
 
+- [The independent check of release 0.4](independent-check.md)
 - [A shorter manual](manual.md)
 - [A healthy bank that was enrolled again was flagged after its warm-up (lead)](lead-reenrolled-bank-flagged.md)
 - [Open cases without a diagnosis or a test](lead-unconfirmed-cases.md)

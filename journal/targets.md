@@ -44,7 +44,7 @@ alarms, which were tuned on those seeds, are not in them.
 - `tests/signature/stream/test_closed_hours.py`: a swap beside routine returns must be flagged after 36 or 54 steps, not 12, and the
   skipped routine has no case of its own. A late source's repeated batch lost two variants.
 - No test has 0.2's stored control totals, a key replacement in 0.1's kits, or a stored profile with routines.
-- The deleted tests of restores and of clocks were compared with their successors by name only.
+- Four scenarios of restores and clocks [changed by design](independent-check.md#strictness-of-the-tests). The others have tests again.
 
 ## Next
 
