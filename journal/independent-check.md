@@ -43,7 +43,7 @@ But the corrections were wrong, which is the first bug below.
 | With dates only, repair compared the incomplete day with whole days. A bank with only duplicates got a correction for 90% dropped rows, which moved scores by factors of up to 2.6 | The scores of `serve` on separate machines | Fixed in cb9280e3 |
 | A standby with old counts published an earlier day after a later one, and both counted again | Soaks with standbys, seeds 1 and 2: 14 violations each | Fixed in 15fc616e |
 | In a cluster that was once restored, one replica with a damaged checkpoint and etcd state never rejoined | `flip_bits **/*` after a restore, in both soaks | Fixed. Open if its database is damaged too |
-| A `remove-replica` that was repeated within a second of the member's removal never ended: the leaving replica waited for etcd without a timeout | `resize_replicas`, seed 1 | REMOVALSTATE |
+| A `remove-replica` that was repeated within a second of the member's removal never ended: the leaving replica waited for etcd without a timeout | `resize_replicas`, seed 1 | Fixed in 7d74dce2 |
 
 The fixed groups of `pytest` had found none of them: each needs a fault after a restore, a standby across midnight, or a window of a second.
 
@@ -56,6 +56,19 @@ their source tree was updated while they ran.
 A checker of 64 rules, written for 0.3 and not part of this repository, records unchanged processes through relays. It recomputes each model bit for bit.
 It needed the new endpoints, `entry=none`, `timeout_ms` and the new report fields. Before the last fixes it found no violation in 349 versions with 3 replicas,
 and rejected all 70 altered records.
+
+## After the last fixes
+
+No code that writes to a disk durably had changed since the run on separate machines, so that was not repeated. The HTTP workers and the mailbox had.
+
+| Commit | Run | Result |
+|---|---|---|
+| 9e910fb2 | `benchmarks.soak --quick --shards 2 --seed 1` | 3 replicas: no violation in 489 versions and 44 faults. 5 replicas: the removal that never ended |
+| c8ad699f | The same, at a load average of 100 to 160 | No violation in 1,124 versions, 87 faults and 137,944 requests |
+| de2ab65e | The test suite | `test_promises_hold_under_faults[restore-3]` failed: after a restore had erased a peer's incident, a bank whose counts agree published `misrouted_rows` of 3.0 twice, without a flag |
+| 031f84c4, 9e910fb2 | The first 206 of the 333 exhaustive searches, with 40 CPU seconds each | 183 completed, with 3.3M states and no violation. Of the other 23, 16 have a restore |
+
+The leak check has no result: one run was void, and one was stopped to free the machine.
 
 ## Strictness of the tests
 
@@ -79,3 +92,7 @@ These differ by design:
 | The same jump of every bank's clock was no incident | Each feed is judged alone, and no test has that case |
 
 The tests of the replay of etcd's log, of pending restores and of the median feed went with their code.
+
+**The changes since f4a7bf97** weaken no limit of an existing test. One expected failure is gone without a fix: late credits that no earlier batch has shown, in
+`test_interruptions.py`. `reconciliation.md` lists that as a limit, and `test_late_rows.py` covers networks with batch postings. The checker's window tests were
+changed together with the product's and with their page, so those parts are no independent implementation.
