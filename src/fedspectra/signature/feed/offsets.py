@@ -164,7 +164,8 @@ class OffsetTracker(msgspec.Struct, kw_only=True):
         continuous = [each for each in (self.live, *self.others) if each and not each.jump]
         latest = max(continuous, key=lambda each: each.end, default=None)
         jump = _measure_jump(latest, cluster, activity) if latest else 0.0
-        is_backlog = any(start < cluster.median < end for start, end in self.pauses)
+        # The rows that ended a pause can have overtaken some earlier ones.
+        is_backlog = any(start < cluster.median < end - LATE_SECONDS for start, end in self.pauses)
         if is_backlog and not activity.is_idle(cluster.median):
             jump = 0.0
         if self.others and abs(cluster.start - self.others[-1].end) <= 2 * SLOT_SECONDS:
