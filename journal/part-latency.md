@@ -3,8 +3,8 @@
 ## Problem
 
 At 40M accounts a part took 3.4 s in the median and 17 s at most, and a pass 323 s. At their rates at 4M, the kernels need 0.2 s for a part and 31 s for a pass
-on 8 Xeon cores, so the rest was the schedule. **The median part and, barely, the peak part meet their targets. The slowest part and the pass
-miss theirs, a correction did in one of two runs, and 16 GiB is not built.** [The manual](../docs/bank-performance.md#live-scores) has the figures.
+on 8 Xeon cores, so the rest was the schedule. **Parts and the peak part meet their targets. The pass and a correction
+miss theirs, and 16 GiB is not built.** [The manual](../docs/bank-performance.md#live-scores) has the figures.
 
 ## Two suspected wrong answers
 
@@ -64,7 +64,7 @@ A node is sampled twice, with 73 random reads each, encoded twice with 17, and s
 a second. A Xeon core under AVX2 computes about 5 microseconds per node, or 26 s on eight. Measured on Zen 3: 30 s to prepare, 56 s to score,
 and 3 s to select and write. I had predicted 40 s from the Xeon, not knowing that the large machine lacks AVX-512.
 
-Not built, each estimated at 15 to 20% of a pass: storing the accounts' states during the preparation (4.2 GB), and scoring in ascending order before
+[Built later](#scoring-in-ascending-order), each estimated at 15 to 20% of a pass: storing the accounts' states during the preparation (4.2 GB), and scoring in ascending order before
 publishing by shard. Node-major storage would remove most random reads and is what 16 GiB needs, but training, repair and the signatures read by row too.
 
 ## Wrong guesses
@@ -91,6 +91,15 @@ would then let a pass delete files whose accounts it has missed.
 The timelines of a run at 40M accounts showed two causes of slow parts, whose gains were not isolated. Building the next epoch's partner table was one
 step of 2.6 s, and is now interruptible. And after its wait of 1 s, the ingest's signatures competed with a correction's scores for 2 s; it now waits 3 s.
 That run was disturbed, with 90 s of waiting for the host's cores: parts took 1.7 to 8.4 s, and a pass 130 s.
+
+The final run at 40M accounts had a pass of 78 s, against 82 and 92 s on other days. I had predicted 59 s from the 30% at 4M, so most of that gain did not carry over to Zen 3 and 40M; the
+two schedules were not alternated there, and the phases were not timed apart. The peak memory rose from 16 to 20 GiB. The slowest part fell from 2.3 to 1.6 s.
+The correction took 9.0 s: its ingest started 2.5 s late and took 4.4 s, beside the fit of an epoch and of a repair, and its scores then took 0.5 s.
+
+## Figures of earlier releases
+
+On 0.2 at 4M accounts, the first update took 4.7 to 5.2 s against PyG's 17.4 to 19.6, and a round 0.49 to 0.64 s against 3.1 to 3.4. A cold start from 8,064 parts
+took 7.1 s as Parquet and 10.2 s as CSV, against 3.8 and 6.2 s from one file. They were not measured again at that size.
 
 ## An account update
 

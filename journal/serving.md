@@ -84,3 +84,6 @@ accounts are under half of the partners. The price of the server's own table is 
 
 **No gain:** non-temporal prefetches (8.5 to 7.0 ns per read in a loop, but no better in a payment or a pass, in three alternating runs), and reusing the
 index ranges in the search for the newest transfers (a ratio of 1.01 in 40 alternating pairs).
+
+**At 40M accounts** the last design has 2.2 ms alone and 12 ms beside the client, whose passes then never stop; the p99 of each 5 s was 4 to 19 ms. The CPU time per payment
+rose from 0.39 to 0.65 ms, with the encoding of the next version. Whether the rest is the scheduler or the shared caches was not examined. A benchmark ran on 8 other cores meanwhile.

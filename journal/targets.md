@@ -23,10 +23,10 @@ alarms, which were tuned on those seeds, are not in them.
 | 12,000 of the largest reports commit | In 35 s and 8.4 GiB, without incidents | Met | The same |
 | `status`, metrics and dashboard of 10,000 banks in 1 s | On a busy machine 0.1 to 0.6 s, but the `status` command 1.5 s, and a bank's page about 1.2 s by extrapolation | Partly met | The same |
 | 1.3 times the bound at 1 Gbit/s; no worse at 50 Mbit/s | 1.65 times; 9% slower than 0.3. A cut-off aggregator adds 11 s there, and a lost site 29 s | Missed | [three sites](three-sites.md) |
-| 40M accounts: a part in 1 s, 2 s at p99 | Medians of 0.89, 1.0 and 1.1 s; the slowest of 24 took 2.3 s | At the limit | [latency](part-latency.md) |
-| Every account in 60 s; a peak part in 20 s; a correction in 5 s | 82 s; 19.7 and 25 s; 5.4 and 2.2 s | Missed; at the limit | The same |
-| In 16 GiB | Not built | Open | The same |
-| A payment: p99 of 5 ms at 5,000 a second | 70-256 ms at 1M accounts, before the call of the kernel was shortened | Missed | [serving](serving.md) |
+| 40M accounts: a part in 1 s, 2 s at p99 | Median 0.90 s; the slowest of 24 took 1.6 s. One run | Met | [latency](part-latency.md) |
+| Every account in 60 s; a peak part in 20 s; a correction in 5 s | 78 s; 18 s; 9.0 s beside an epoch and a repair, and 4.5 s in an earlier run | Missed; met; missed | The same |
+| In 16 GiB | Not built. An account update also still makes a few passes over the nodes | Open | The same |
+| A payment: p99 of 5 ms at 5,000 a second | At 40M accounts 2.2 ms alone, and 12 ms beside the client's passes; at 1M 2.4 and 5.1 ms. `explain` 1.4 s at 40M | Met alone; missed beside the client | [serving](serving.md) |
 | Right label or a conflict; no change at an upgrade | 1 wrong history in 1,024, and after its fix 0 in 1,000; 0 of 15,338 | Met | [row order](declared-row-order.md) |
 | A version replaces under 2% of the top 1%; AUPRC within 0.01 | At most 1.7%; 0.567 against 0.566 | Met | [epoch](scoring-epoch.md) |
 | No violation in the independent history check | 0 in 1,124 versions after three fixes, and 0 in 2,275 on separate machines, with 3 and 5 replicas. The suite once found a false `misrouted_rows` after a restore | Met; see the entry | [check](independent-check.md) |
@@ -52,6 +52,6 @@ alarms, which were tuned on those seeds, are not in them.
    catches. Nine of `unrecorded_rows` are undiagnosed. Seeds up to 3005 are now tuning seeds.
 2. Counts: slots by arrival time for banks with dates only, and the limits in [count-false-alarms.md](count-false-alarms.md#open).
 3. After an accepted drop, a full correction can leave an incident open, probably through `late_rows`.
-4. Scale: let the workers write and replicate segments, and pack several large versions per frame. Scoring: node-major storage, and the client's messages for `serve`.
+4. Scale: let the workers write and replicate segments, and pack several large versions per frame. Scoring: node-major storage, and an ingest that a repair's fit does not delay.
 
 Raised in this round already: head 5, detector state 5, rules 4, graph store 4, row order 2, stream log 3, examples 3.
