@@ -12,7 +12,7 @@ import multiprocessing
 import os
 import sys
 import threading
-from collections.abc import Awaitable, Callable
+from collections.abc import Callable, Coroutine
 from contextlib import AsyncExitStack, closing, suppress
 from multiprocessing.connection import Connection
 from pathlib import Path
@@ -52,11 +52,11 @@ class _WorkerArguments(NamedTuple):
 async def run_workers(
     config: "ClientConfig",
     initialize_process: Callable[[], None],
-    serve_commands: "Callable[[StateFollower], Awaitable[None]]",
+    serve_commands: "Callable[[StateFollower], Coroutine[None, None, None]]",
 ) -> None:
     """Serve until cancelled. Each new process first calls the picklable `initialize_process`.
 
-    This process also runs `serve_commands`, once it has a state.
+    This process also runs `serve_commands`, whose socket exists before the server is ready.
     """
     # The workers import this module, and need no PyTorch.
     from fedspectra.client.serving.loading import StateLoader
@@ -75,6 +75,7 @@ async def run_workers(
     sys.setswitchinterval(_GIL_SWITCH_INTERVAL)
     with unwrap_exception_group():
         async with AsyncExitStack() as stack, asyncio.TaskGroup() as tasks:
+            tasks.create_task(serve_commands(loader.follower))
             if count == 1:
                 await stack.enter_async_context(server.accept_connections())
             events = [asyncio.Event() for _ in range(count if count > 1 else 0)]
@@ -89,7 +90,6 @@ async def run_workers(
             await loader.has_state.wait()
             gc.freeze()  # A full collection of the imported objects takes over 100 ms.
             logger.info("Serving scores on %s with %d workers", settings.listen, count)
-            await serve_commands(loader.follower)
 
 
 async def _supervise_worker(
