@@ -127,4 +127,5 @@ later one replaced. [Targets](targets.md) has each target beside its measurement
 - [Leads from the second tests of 0.3](leads-second-tests.md)
 - [The soak's leak check after the move to aiohttp](leak-check.md)
 - [Privacy review of the scores and the control totals](privacy-review.md)
+- [Checking release 0.4 as its user](release-check.md)
 - [Where release 0.3 does less than 0.2 said, and which fix costs that](promise-changes.md)
