@@ -67,7 +67,7 @@ No code that writes to a disk durably had changed since the run on separate mach
 | c8ad699f | The same, at a load average of 100 to 160 | No violation in 1,124 versions, 87 faults and 137,944 requests |
 | 1b2149a6 | `benchmarks.soak --shards 1 --faults 24 --rounds 0 --seed 2` | No violation in 396 versions, with 3 replicas |
 | 1b2149a6 | The second checker, with 5 replicas, 10 faults of replicas and 11 of complete clients | No violation in 368 versions and 39,642 requests. It rejected 70 of 70 altered records |
-| de2ab65e | The test suite | `test_promises_hold_under_faults[restore-3]` failed: after a restore had erased a peer's incident, a bank whose counts agree published `misrouted_rows` of 3.0 twice, without a flag |
+| de2ab65e | The test suite | `test_promises_hold_under_faults[restore-3]` failed: a bank whose counts agree published `misrouted_rows` of 3.0 twice, without a flag. The first guess, a peer's incident that the restore had erased, was wrong: [a lagging reference](bugs/bug-lagging-reference-seems-to-jump.md) seemed to have changed its clock. Fixed in 39abc485, with the checker unchanged |
 | 031f84c4, 9e910fb2 | The first 206 of the 333 exhaustive searches, with 40 CPU seconds each | 183 completed, with 3.3M states and no violation. Of the other 23, 16 have a restore |
 
 Four fixes on the banks' side, up to d1a7630f, came after these runs, so only the test suite has checked them under faults. The leak check has no result: one run was void, and one was stopped to free the machine.

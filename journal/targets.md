@@ -29,7 +29,7 @@ alarms, which were tuned on those seeds, are not in them.
 | A payment: p99 of 5 ms at 5,000 a second | At 40M accounts 2.2 ms alone, and 12 ms beside the client's passes; at 1M 2.4 and 5.1 ms. `explain` 1.4 s at 40M | Met alone; missed beside the client | [serving](serving.md) |
 | Right label or a conflict; no change at an upgrade | 1 wrong history in 1,024, and after its fix 0 in 1,000; 0 of 15,338 | Met | [row order](declared-row-order.md) |
 | A version replaces under 2% of the top 1%; AUPRC within 0.01 | At most 1.7%; 0.567 against 0.566 | Met | [epoch](scoring-epoch.md) |
-| No violation in the independent history check | 0 in 1,888 versions after three fixes, and 0 in 2,275 on separate machines, with 3 and 5 replicas. The suite once found a false `misrouted_rows` after a restore | Met; see the entry | [check](independent-check.md) |
+| No violation in the independent history check | 0 in 1,888 versions after three fixes, and 0 in 2,275 on separate machines, with 3 and 5 replicas. The suite also found a false `misrouted_rows`, which is fixed | Met; see the entry | [check](independent-check.md) |
 | The three halt scripts | One passes; two have replacements as strict | Met | [lost versions](lost-versions.md) |
 | A restart beside a lost replica in 15 s | 5.5-12.8 s | Met | [demotion](demotion.md) |
 | A standby takes over within two rounds, and changes no incident | Two rounds. Its first signature no longer closes one | Met | [standby](standby.md) |
