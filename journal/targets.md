@@ -37,6 +37,7 @@ alarms, which were tuned on those seeds, are not in them.
 | The wrong learning rate never halves the alerts; under 1% of versions held | 0 of 30, and 0 of 10 on the seed that had failed; 0 of 1,500, and 9 of 500 on that seed | Met | [gate](version-gate.md) |
 | A backtest of a month of 1M accounts in 5 minutes | 124 s. 14 of 15 predictions agreed with live runs | Met | [backtest](backtest.md) |
 | A first read at 70% of the library's speed | PostgreSQL 91%; S3 58%, and 25-54% for small parts; Kafka 52% | Met; missed; missed | [sources](remote-sources.md) |
+| A README of about 600 words; a shorter manual than 0.3's 36,600 words | About 650; 39,500, down from 45,600 | Met; missed | [manual](manual.md) |
 
 ## Tests that are less strict than in 0.3
 
@@ -48,10 +49,10 @@ alarms, which were tuned on those seeds, are not in them.
 
 ## Next
 
-1. False alarms. By the ablation, `misrouted_rows` and `extra_rows` catch nothing more and cost 5, and `missing_credits` costs 5 for 5 timely
-   catches. Nine of `unrecorded_rows` are undiagnosed. Seeds up to 3005 are now tuning seeds.
+1. Recall. Many misses begin in the history, or are at banks without a common key: [matching](matching-false-alarms.md) has the ideas.
 2. Counts: slots by arrival time for banks with dates only, and the limits in [count-false-alarms.md](count-false-alarms.md#open).
-3. After an accepted drop, a full correction can leave an incident open, probably through `late_rows`.
+3. Checks without a result: the soak's leak check, 150 of the exhaustive search's 333 cases, and `serve`'s kept messages by a non-author.
+   The checker's rule for `serve` exempts a bank from equal scores for good after its first flag, although only a new correction may change them.
 4. Scale: let the workers write and replicate segments, and pack several large versions per frame. Scoring: node-major storage, and an ingest that a repair's fit does not delay.
 
 Raised in this round already: head 5, detector state 5, rules 4, graph store 4, row order 2, stream log 3, examples 3.
