@@ -60,3 +60,30 @@ that are older than 25 hours. Full windows, the accounts table and the updates k
 | A correcting export stayed flagged | Only the window tests' own alarm exempted the restored rows from `late_rows`. The acceptance in the first report did not matter | Any incident of the rows does |
 | The replicas would refuse the updates of a bank with full pages in its history | `time_gaps` had a negative rate. It showed only when the benchmark's records were decoded | Rates are at least 0 |
 | A corrected drop kept a lower trust | Its rate was the largest of several rounded estimates, 0.35 for 0.25 | A gain of the rows of 0.62 times the rate is complete |
+
+## Unused seeds
+
+One run of c8ad699f on seeds from 5000; docs/detection.md has the table. Fixes of a corrected drop, of a shift back to the opening time, and of the counts'
+backlogs and clocks came later. The run with everything declared was stopped for lack of memory and CPU, so it has no result.
+
+| | Caught | In time | Faulty rounds flagged | False alarms per 400 bank-days |
+|---|---|---|---|---|
+| Target | 90% | 70% | 80% | 1 |
+| a07f36ba, seeds from 3000 | 83.6% | 68.2% | 68.9% | 6.1 |
+| c8ad699f, seeds from 5000 | 85.8% | 63.3% | 76.1% | 1.5 |
+| Their own tables alone | 65.7%; 64.9% | 49.0%; 44.0% | 54.6%; 55.7% | 1.8; 1.0 |
+
+The seeds differ, and the earlier commit was not run on the new ones. With 300 faults, a share has a standard error of 2 to 3 points, so the
+change in catches shows nothing. The false alarms are not diagnosed:
+
+| Consortium | Bank | Step | Statistics |
+|---|---|---|---|
+| `clearing_network-5004` | bank_012 (3 rows per step) | 689 | `feed_age` |
+| `clearing_network-5005` | bank_007 (7 rows per step) | 875 | `unmatched_rows` |
+| `clearing_network-5006` | bank_009 (5 rows per step) | 1122 | `unmatched_rows` |
+| `clearing_network-5006` | bank_012 (4 rows per step) | 1452 | `unmatched_rows` |
+| `generated-5000` | bank-022 (69 rows per step) | 268 | `misrouted_rows` |
+| `generated-5000` | bank-023 (83 rows per step) | 235 | `unmatched_rows` |
+| `held_out-5001` | bank-019 (13 rows per step) | 64 | `missing_daily_rows` |
+| `mixed_rails-5002` | bank_031 (769 rows per step) | 264 | `repeated_legs` |
+| `wide_network-5001` | bank_140 (119 rows per step) | 29 | `new_pairs` |

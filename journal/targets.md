@@ -1,16 +1,15 @@
 # Targets
 
-Detection figures are from one run of a07f36ba on unused seeds: 286 faults and 2,247 healthy bank-days. Two later fixes of false
-alarms, which were tuned on those seeds, are not in them.
+Detection figures are from one run of c8ad699f on unused seeds: 316 faults and 2,435 healthy bank-days.
 
 | Target | Measured | State | Entry |
 |---|---|---|---|
-| 90% caught | 83.6%. Counts alone 76%, the own table 66% | Missed | [own table](own-table.md) |
-| 1 false alarm per 400 bank-days | 6.1. Counts alone 4.3, the own table 1.8. 71295b31 had 2.7 on other seeds | Missed | The same |
-| 70% in time; 80% of faulty rounds | 68%; 69% | Missed | The same |
-| 95% with everything declared | 94% of 72, with 10 false alarms in 170 bank-days | Missed | The same |
-| Under 0.5% of healthy rounds below a trust of 0.5 | 1.8% | Missed | The same |
-| Half of 52% of the faulty rows at a trust above 0.5 | 12% | Met | The same |
+| 90% caught | 85.8%. Counts alone 73%, the own table 65% | Missed | [false alarms](false-alarms.md#unused-seeds) |
+| 1 false alarm per 400 bank-days | 1.5, from 9 alarms. Counts alone 0.8, the own table 1.0 | Missed | The same |
+| 70% in time; 80% of faulty rounds | 63%; 76% | Missed; missed | The same |
+| 95% with everything declared | Not measured again. a07f36ba had 94% of 72, with 10 false alarms in 170 bank-days | Open | The same |
+| Under 0.5% of healthy rounds below a trust of 0.5 | 0.38% of those with a delivery | Met | The same |
+| Half of 52% of the faulty rows at a trust above 0.5 | 11% | Met | The same |
 | Counts cause 0.2 false alarms per 400 bank-days | Counts alone, mostly at large banks: none in 570 unused bank-days; 0.7 over all 1,690 later ones, of which one cause is open | Not confirmed | [counts](count-false-alarms.md) |
 | Full windows within 3 points of 0.3's recall | Equal on three families of generators with two rounds; 0.6 points lower on one with one round | Met | The same |
 | The detector loses a third of its lines | 13,300, and only because reconciliation moved out | Missed | [own table](own-table.md) |
@@ -51,7 +50,7 @@ alarms, which were tuned on those seeds, are not in them.
 
 1. Recall. Many misses begin in the history, or are at banks without a common key: [matching](matching-false-alarms.md) has the ideas.
 2. Counts: slots by arrival time for banks with dates only, and the limits in [count-false-alarms.md](count-false-alarms.md#open).
-3. Checks without a result: the soak's leak check, 150 of the exhaustive search's 333 cases, and `serve`'s kept messages by a non-author.
+3. Checks without a result: detection with everything declared, the soak's leak check, 150 of the exhaustive search's 333 cases, and `serve`'s kept messages by a non-author.
    The checker's rule for `serve` exempts a bank from equal scores for good after its first flag, although only a new correction may change them.
 4. Scale: let the workers write and replicate segments, and pack several large versions per frame. Scoring: node-major storage, and an ingest that a repair's fit does not delay.
 
