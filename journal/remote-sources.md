@@ -93,3 +93,5 @@ time, validating the rows and writing the spool take 2.7, and each serves a prom
 
 One invalid row had set aside a whole part of a database's spool, up to 64 MB. Kafka's bisection now serves both. The refused rows stay in the
 spool as a part that is not listed, so the comparison with the table finds nothing missing, and a corrected row needs no rule of its own.
+
+Not tried: one listing in place of the HEAD requests after many downloads, and spooling a batch of Kafka records while the next is fetched.
