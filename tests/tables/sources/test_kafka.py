@@ -15,6 +15,7 @@ from fedspectra.graph.store import GraphStore
 from fedspectra.protocol.errors import InputError
 from fedspectra.tables import list_location, list_parts, parse_url
 from fedspectra.tables.sources import kafka, spool
+from tests.support.file_damage import DAMAGES
 from tests.support.guides import ingest_documented_source
 from tests.support.tables.servers import find_free_ports
 
@@ -89,9 +90,9 @@ def test_failed_commit_of_the_spool_loses_and_repeats_no_record(bank, monkeypatc
     monkeypatch.setattr(kafka, "_POLL_RECORD_COUNT", 2)
     monkeypatch.setattr(kafka, "_PART_RECORD_COUNT", 2)
     bank.send_amounts(range(8))
-    writers = iter([*[spool.write_atomically] * commit_count, Mock(side_effect=OSError("full"))])
+    writers = iter([*[spool.write_record] * commit_count, Mock(side_effect=OSError("full"))])
     with monkeypatch.context() as patch, pytest.raises(InputError, match="full"):
-        patch.setattr(spool, "write_atomically", lambda *arguments: next(writers)(*arguments))
+        patch.setattr(spool, "write_record", lambda *arguments: next(writers)(*arguments))
         bank.list_transfers()
     bank.send_amounts([8])
     assert bank.read_amounts() == [*range(9)]
@@ -145,14 +146,19 @@ def test_outage_is_reported_and_loses_no_row(bank, monkeypatch):
     assert bank.ingest_tables().transfer_count == 2
 
 
-def test_damaged_spool_keeps_its_other_parts(bank):
-    for amount in range(2):
+@pytest.mark.parametrize("damage", DAMAGES)
+def test_damaged_part_is_reported_and_costs_no_other_rows(bank, damage):
+    for amount in range(3):
         bank.send_amounts([amount])
-        parts = bank.list_transfers().parts
-    parts[0].path.unlink()
-    with pytest.raises(InputError, match="damaged"):
-        bank.list_transfers()
-    assert parts[1].path.exists()
+        bank.ingest_tables()
+    path = bank.list_transfers().parts[1].path
+    content = path.read_bytes()
+    bank.send_amounts([3])
+    with damage(path):
+        assert bank.ingest_tables().transfer_count == 4
+        assert any(f"{path} is damaged" in each.message for each in bank.store.read_problems())
+    path.write_bytes(content)
+    assert bank.read_amounts() == [*range(4)]
 
 
 @pytest.mark.parametrize("url", ["{}/t?sasl.password=hidden", "user:hidden@{}/t"])

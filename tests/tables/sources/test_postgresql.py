@@ -95,7 +95,7 @@ def test_spool_equals_the_table_after_any_writes_and_interruptions(database, mon
                 database.list_parts(query)
                 continue
             with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
-                patch.setattr(spool, "write_atomically", interrupt_commit)
+                patch.setattr(spool, "write_record", interrupt_commit)
                 database.list_parts(query)
     parts = database.list_parts(f"{query}&refresh_seconds=1e-6")
     actual = pl.read_parquet([part.path for part in parts])["id", "dst"].rows()

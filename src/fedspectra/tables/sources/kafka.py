@@ -100,10 +100,10 @@ class KafkaSource:
         return erased_count
 
     def _check_spool(self, spool: Spool) -> None:
-        if spool.is_damaged:  # The topic may no longer have the records of the remaining parts.
+        if spool.record_error:  # The topic may no longer have the records of the parts.
             raise InputError(
-                f"{self._url}: the spool {spool.directory} is damaged. Restore it, or delete it "
-                "to read the records that the topic still has."
+                f"{self._url}: {spool.record_error}. Run `fedspectra restore-bank`, or delete "
+                f"{spool.directory} to read the records that the topic still has."
             )
 
     def _list_spool(self, spool: Spool) -> Listing:

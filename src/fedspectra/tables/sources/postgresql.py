@@ -55,6 +55,8 @@ class PostgresSource:
     def list_parts(self) -> Listing:
         try:
             with lock_spool(self._spool_root, f"{self._name} {self._cursor}") as spool:
+                if spool.is_damaged:
+                    spool.clear_parts()
                 if not 0 <= time.time() - spool.record.updated_at < self._interval:
                     self._update_spool(spool)
                 return Listing(spool.list_parts(), self._list_malformed_rows(spool))

@@ -2,9 +2,10 @@
 
 import atexit
 import fcntl
+import secrets
 import tempfile
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import AbstractContextManager, contextmanager
 from functools import cache
 from pathlib import Path
 from typing import Literal
@@ -13,10 +14,20 @@ import msgspec
 import polars as pl
 import xxhash
 
-from fedspectra.system.files import create_directory, replace_atomically, write_atomically
+from fedspectra.system.files import create_directory
+from fedspectra.system.records import (
+    DamagedRecordError,
+    list_record_paths,
+    read_record,
+    write_record,
+)
 from fedspectra.tables.parts import Part
-from fedspectra.tables.sources.files import stat_part
-from fedspectra.tables.write_errors import translate_write_errors
+from fedspectra.tables.sources.spool_parts import (
+    DamagedPart,
+    open_spooled_part,
+    read_spooled_part,
+    write_spooled_part,
+)
 
 _RECORD_NAME = "spool.json"
 _LOCK_NAME = "lock"
@@ -29,7 +40,7 @@ class SpooledPart(msgspec.Struct, frozen=True, array_like=True):
     """If it is not 0, the part has only these rows, which the reader refuses, and is not listed."""
 
 
-class TopicState(msgspec.Struct):
+class TopicState(msgspec.Struct, forbid_unknown_fields=True):
     """How far a topic has been read."""
 
     offsets: dict[int, int] = {}
@@ -42,10 +53,13 @@ class TopicState(msgspec.Struct):
     """The offsets that the broker deleted before they were read."""
 
 
-class SpoolRecord(msgspec.Struct):
+class SpoolRecord(msgspec.Struct, forbid_unknown_fields=True):
     """What a spool has. Replacing it commits new parts together with the source's position."""
 
-    format_version: Literal[1] = 1
+    format_version: Literal[1, 2] = 2
+    """Version 1 has no checksums."""
+    spool_id: str = ""
+    """Random. In spools with the same id, a part's name denotes the same records."""
     schema: str = ""
     """Identifies the source's columns."""
     options: str = ""
@@ -67,27 +81,47 @@ class SpoolRecord(msgspec.Struct):
 
 
 class Spool:
-    """The parts in `directory`. If it `is_damaged`, it starts empty, and `commit` deletes them."""
+    """The parts in `directory`. A spool is new, intact or damaged.
+
+    If `record_error` is set, `record` is empty, and a `commit` would delete all parts. So only a
+    source that can read all its rows again may go on, after `clear_parts`.
+    """
 
     def __init__(self, directory: Path) -> None:
-        self.directory, self.record = directory, SpoolRecord()
-        self.is_damaged = False
+        self.directory, self.record = directory, SpoolRecord(spool_id=secrets.token_hex(8))
+        self.record_error: str | None = None
+        self._record_path = directory / _RECORD_NAME
         try:
-            content = (directory / _RECORD_NAME).read_bytes()
-            self.record = msgspec.json.decode(content, type=SpoolRecord)
-        except (FileNotFoundError, ValueError) as error:
-            self.is_damaged = isinstance(error, ValueError)
-        if not self.record.parts.keys() <= {path.name for path in directory.iterdir()}:
-            self.is_damaged = True
-            self.clear_parts()
+            stored = read_record(self._record_path, SpoolRecord)
+        except DamagedRecordError as error:
+            stored, self.record_error = None, str(error)
+        self._has_record = stored is not None
+        if stored:
+            self.record = msgspec.structs.replace(stored, format_version=2)
+        elif not self.record_error and any(directory.glob("part-*.parquet")):
+            self.record_error = f"{self._record_path} is missing"
+
+    @property
+    def is_damaged(self) -> bool:
+        """Whether the record or any part is missing or damaged."""
+        return bool(self.record_error or self.list_damaged_names())
+
+    def list_damaged_names(self) -> list[str]:
+        """Return the names in `record.parts` whose files are missing or damaged."""
+        parts = {name: open_spooled_part(self.directory / name) for name in self.record.parts}
+        return [name for name, part in parts.items() if isinstance(part, DamagedPart)]
 
     def clear_parts(self, schema: str = "") -> None:
         """Forget all parts and the source's position. `commit` deletes the files."""
-        self.record = SpoolRecord(schema=schema, part_count=self.record.part_count)
+        self.record = SpoolRecord(
+            spool_id=secrets.token_hex(8), schema=schema, part_count=self.record.part_count
+        )
+        self.record_error = None
 
     def list_parts(self) -> list[Part]:
+        """Return the parts without malformed rows. Opening a damaged one raises `InputError`."""
         names = (name for name, part in self.record.parts.items() if not part.malformed_count)
-        return [stat_part(f"{self.directory}/{name}") for name in names]
+        return [open_spooled_part(self.directory / name) for name in names]
 
     @staticmethod
     def get_part_number(part: Part) -> int:
@@ -103,35 +137,42 @@ class Spool:
         self.record.parts[name] = SpooledPart(min_cursor, max_cursor, malformed_count)
 
     def write_part(self, name: str, rows: pl.DataFrame) -> None:
-        path = self.directory / name
-        with (
-            translate_write_errors(path, "the spooled rows"),
-            replace_atomically(path) as temporary_path,
-        ):
-            rows.write_parquet(temporary_path, compression="lz4")
+        assert self.record_error is None, "a new part could replace one that the lost record had"
+        if not self._has_record:  # Parts without a record would count as damage after a kill.
+            write_record(self._record_path, SpoolRecord(spool_id=self.record.spool_id))
+            self._has_record = True
+        write_spooled_part(self.directory / name, rows)
 
     def read_part(self, name: str, columns: list[str] | None = None) -> pl.DataFrame:
-        """Return the rows of a part. A damaged one is deleted, so that the spool is rebuilt."""
-        try:
-            return pl.read_parquet(self.directory / name, columns=columns, glob=False)
-        except pl.exceptions.PolarsError as error:
-            (self.directory / name).unlink()
-            raise OSError(f"{self.directory / name} is damaged: {error}") from error
+        """Return the rows of a part, or raise `OSError` if it is damaged."""
+        return read_spooled_part(self.directory / name, columns)
 
     def commit(self) -> None:
         """Store `record` durably, and delete the files that it lacks."""
-        write_atomically(self.directory / _RECORD_NAME, msgspec.json.encode(self.record))
+        assert self.record_error is None, "only a valid record may replace parts"
+        write_record(self._record_path, self.record)
+        self._has_record = True
+        kept_names = {*self.record.parts, _LOCK_NAME}
+        kept_names |= {path.name for path in list_record_paths(self._record_path)}
         for path in self.directory.iterdir():
-            if path.name not in self.record.parts and path.name not in (_RECORD_NAME, _LOCK_NAME):
+            if path.name not in kept_names:
                 path.unlink()
 
 
+def get_spool_directory(root: Path | None, identity: str) -> Path:
+    """Return the directory of the source `identity`. Without `root`, it is temporary."""
+    name = xxhash.xxh3_64_hexdigest(identity.encode())
+    return (root or Path(_create_temporary_root().name)) / name
+
+
+def lock_spool(root: Path | None, identity: str) -> AbstractContextManager[Spool]:
+    """Return `lock_spool_directory` of `get_spool_directory`."""
+    return lock_spool_directory(get_spool_directory(root, identity))
+
+
 @contextmanager
-def lock_spool(root: Path | None, identity: str) -> Iterator[Spool]:
-    """Yield the spool of the source `identity` exclusively. Without `root`, it is temporary."""
-    directory = (root or Path(_create_temporary_root().name)) / xxhash.xxh3_64_hexdigest(
-        identity.encode()
-    )
+def lock_spool_directory(directory: Path) -> Iterator[Spool]:
+    """Yield the spool in `directory` exclusively."""
     create_directory(directory, 0o700)
     with (directory / _LOCK_NAME).open("w") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
