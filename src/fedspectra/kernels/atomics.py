@@ -11,7 +11,9 @@ def _get_pointer(context: Any, builder: Any, signature: Any, arguments: Any) -> 
     array_type = signature.args[0]
     view = context.make_array(array_type)(context, builder, arguments[0])
     indices = cgutils.unpack_tuple(builder, arguments[1])  # type: ignore[no-untyped-call]
-    return cgutils.get_item_pointer(context, builder, array_type, view, indices)  # type: ignore[no-untyped-call]
+    return cgutils.get_item_pointer(  # type: ignore[no-untyped-call]
+        context, builder, array_type, view, indices, boundscheck=context.enable_boundscheck
+    )
 
 
 def _define_load(typing_context: Any, array: Any, indices: Any) -> Any:

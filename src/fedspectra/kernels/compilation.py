@@ -42,8 +42,10 @@ def compile_kernel(function: Callable[P, T]) -> Callable[P, T]:
 
     Numba names cache files after the function's qualified name. With the digest of its
     dependencies in that name, a change to a callee or constant in another file is a cache miss.
+    Numba's own key also omits `NUMBA_BOUNDSCHECK`, so that is in the name too.
     """
     function.__qualname__ += f"_{compute_source_digest(function)}"
+    function.__qualname__ += "_checked" if numba.config.BOUNDSCHECK else ""  # type: ignore[attr-defined]
     kernel: Any = numba.njit(function, nogil=True, error_model="numpy")
     try:
         # As `cache=True` does with `FunctionCache`.

@@ -5,7 +5,8 @@ of a matrix product in registers. It splits these vectors into the registers tha
 
 Vectors support `+ - * / & | << >> == < <= > >=` and `vector[lane]`. Scalar operands are broadcast,
 and mixed operands are promoted from boolean to int32 to float32. `>>` is a logical shift. The
-functions exist only inside kernels, check no bounds, and if lane-wise, accept scalars too.
+functions exist only inside kernels, and if lane-wise, accept scalars too. Like Numba's indexing,
+they check bounds only with `NUMBA_BOUNDSCHECK=1`.
 """
 
 # mypy: allow-untyped-calls
@@ -125,9 +126,25 @@ class _Call:
         stored_type = ir.VectorType(self.context.get_data_type(array_type.dtype), self.lane_count)
         return self.builder.bitcast(pointer, stored_type.as_pointer()), stored_type
 
+    def _check_bounds(self, pointer: Any, count: Any) -> None:
+        """Raise `IndexError` unless the first `count` lanes at `pointer` are within argument 0."""
+        builder, intp = self.builder, cgutils.intp_t
+        array = self.context.make_array(self.types[0])(self.context, builder, self.values[0])
+        extent = array.itemsize
+        shape, strides = (cgutils.unpack_tuple(builder, x) for x in (array.shape, array.strides))
+        for length, stride in zip(shape, strides, strict=True):
+            extent = builder.add(extent, builder.mul(builder.sub(length, intp(1)), stride))
+        count, limit = builder.sext(count, intp), intp(self.lane_count)
+        count = builder.select(builder.icmp_signed("<", count, limit), count, limit)
+        start = builder.sub(builder.ptrtoint(pointer, intp), builder.ptrtoint(array.data, intp))
+        last = builder.add(start, builder.mul(builder.sub(count, intp(1)), array.itemsize))
+        with builder.if_then(builder.icmp_signed(">", count, intp(0))):
+            for offset in (start, last):
+                cgutils.do_boundscheck(self.context, builder, offset, extent)
+
     @contextmanager
-    def branch_on_count(self, index: int) -> Iterator[tuple[Any, Any, Any]]:
-        """Yield the branches for all lanes and for fewer, and the mask of argument `index`.
+    def branch_on_count(self, pointer: Any, index: int) -> Iterator[tuple[Any, Any, Any]]:
+        """Yield the branches for all lanes at `pointer` and for fewer, and argument `index`'s mask.
 
         A masked access is fast only with AVX-512.
         """
@@ -135,6 +152,8 @@ class _Call:
         if index < len(self.values):
             counts = self.convert_argument(index, _VectorType(_INT, self.lane_count))
         count = self.builder.extract_element(counts, cgutils.int32_t(0))
+        if self.context.enable_boundscheck:
+            self._check_bounds(pointer, count)
         is_whole = self.builder.icmp_signed(">=", count, count.type(self.lane_count))
         mask = self.builder.icmp_signed("<", _create_constant(range(self.lane_count)), counts)
         with self.builder.if_else(is_whole) as branches:
@@ -206,7 +225,7 @@ def _generate_bitcast(call: _Call) -> Any:
 def _generate_load(call: _Call) -> Any:
     pointer, stored_type = call.get_pointer()
     result = cgutils.alloca_once(call.builder, stored_type)
-    with call.branch_on_count(2) as (whole, partial_vector, mask):
+    with call.branch_on_count(pointer, 2) as (whole, partial_vector, mask):
         with whole:
             call.builder.store(call.builder.load(pointer, align=1), result)
         with partial_vector:
@@ -222,7 +241,7 @@ def _generate_store(call: _Call) -> Any:
     pointer, stored_type = call.get_pointer()
     vector = call.convert_argument(2, _VectorType(_promote(call.types[0]), call.lane_count))
     vector = call.builder.trunc(vector, stored_type)
-    with call.branch_on_count(3) as (whole, partial_vector, mask):
+    with call.branch_on_count(pointer, 3) as (whole, partial_vector, mask):
         with whole:
             call.builder.store(vector, pointer, align=1)
         with partial_vector:

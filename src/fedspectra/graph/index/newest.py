@@ -73,7 +73,8 @@ def find_newest(
     for index in range(len(nodes)):
         if index % _PREFETCH_NODE_COUNT == 0:
             _prefetch_last_times(ranges[:, index : index + _PREFETCH_NODE_COUNT], segments)
-        # The index entries before a node's identify it, and those of two hubs are far apart.
+        # The sum of a node's range starts exceeds that of any lower node by at least the lower
+        # node's degree. So two nodes with a scan of `_MIN_CACHED_SCAN_LENGTH` never share a slot.
         end = slot = scanned_count = first_hidden = hidden_count = np.int64(0)
         for segment in range(len(ranges)):
             end += ranges[segment, index, 1] - ranges[segment, index, 0]

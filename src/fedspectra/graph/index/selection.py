@@ -146,7 +146,10 @@ def write_degrees(
 
 @compile_kernel
 def find_ranges(nodes: UInt32Array, segments: SegmentTable) -> NDArray[np.int64]:
-    """Return [segment, node, (start, stop)]: where each node's unexpired rows are."""
+    """Return [segment, node, (start, stop)]: where each node's unexpired rows are.
+
+    A segment's ranges are disjoint and ascend with the node, also the empty ones of absent nodes.
+    """
     ranges = np.empty((len(segments.first_rows), len(nodes), 2), np.int64)
     for segment in range(len(ranges)):
         indexed_nodes = view_words(segments.arrays[segment, NODES])
@@ -157,9 +160,12 @@ def find_ranges(nodes: UInt32Array, segments: SegmentTable) -> NDArray[np.int64]
         for index, node in enumerate(nodes):
             prefetch_far(offsets, positions[min(index + PREFETCH_DISTANCE, len(nodes) - 1)])
             position = min(np.int64(positions[index]), count)
-            is_present = indexed_nodes[position] == node if len(indexed_nodes) else node < count
-            ranges[segment, index, 0] = offsets[position]
-            ranges[segment, index, 1] = offsets[position + is_present]
+            is_after, is_present = False, node < count
+            if len(indexed_nodes):
+                is_after = node > indexed_nodes[position]
+                is_present = node == indexed_nodes[position]
+            ranges[segment, index, 0] = offsets[position + is_after]
+            ranges[segment, index, 1] = offsets[position + is_after + is_present]
         for index in range(len(nodes) if expired_count > 0 else 0):
             prefetch_far(rows, ranges[segment, min(index + PREFETCH_DISTANCE, len(nodes) - 1), 0])
             start, stop = ranges[segment, index, 0], ranges[segment, index, 1]
