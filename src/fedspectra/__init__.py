@@ -1,3 +1,3 @@
 """Federated GNN training that detects and downweights silently corrupted graphs."""
 
-__version__ = "0.4.0"
+__version__ = "0.5.0"

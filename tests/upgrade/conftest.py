@@ -6,7 +6,7 @@ from tests.support.upgrade.releases import RELEASES, extract_release
 @pytest.fixture(scope="session")
 def release():
     """The only release beside which this one runs."""
-    return RELEASES["0.3.0"]
+    return RELEASES["0.4.0"]
 
 
 @pytest.fixture(scope="session")

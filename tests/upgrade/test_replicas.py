@@ -1,6 +1,6 @@
 """Upgrades of the replicas of a consortium that the released commit created and ran."""
 
-from fedspectra.protocol.manifest import WEIGHTING_RULES
+from fedspectra.protocol.manifest import MANIFEST_FORMAT_VERSION, WEIGHTING_RULES
 from tests.faults.observer import wait_until
 from tests.faults.processes import REPOSITORY_DIRECTORY
 from tests.support.upgrade.releases import (
@@ -24,7 +24,8 @@ async def test_rolling_upgrade_keeps_the_promises_through_a_kill_in_the_migratio
             await cluster.wait_until_ready(replica)
             await cluster.wait_for_commits(3)
             manifest = await read_latest_manifest(cluster)
-            assert manifest.get("weighting_rules", 1) == release.weighting_rules
+            assert manifest["weighting_rules"] == release.weighting_rules
+            assert "lineage" not in manifest
         await verify_cluster(cluster, release_tree)
 
         for replica in (first, second):
@@ -39,12 +40,14 @@ async def test_rolling_upgrade_keeps_the_promises_through_a_kill_in_the_migratio
         for replica in cluster.replicas:
             await restart_process(replica)
         await cluster.wait_for_commits()
-        assert (await read_latest_manifest(cluster))["weighting_rules"] == WEIGHTING_RULES
+        manifest = await read_latest_manifest(cluster)
+        assert manifest["weighting_rules"] == WEIGHTING_RULES
+        assert manifest["lineage"]["trained_round_count"] == manifest["round"]
 
         await restart_process(last, release_tree)
         await wait_until("the released replica exits", lambda: last.has_failed)
         await restart_process(last)
-        refusal = f"has format version 5, expected {release.head_format_version}"
+        refusal = f"has format version 6, expected {release.head_format_version}"
         assert refusal in last.log_path.read_text()
         await restart_process(cluster.loads[0])
         await cluster.wait_until_ready(last)
@@ -86,7 +89,7 @@ async def test_stream_incident_stays_open_in_a_live_upgrade_with_banks_of_both_r
             path = f"/v1/versions/{version}/manifest"
             manifest = await cluster.observer.read_json(last.name, path)
             if entry := find_entry(manifest):
-                is_later = manifest["weighting_rules"] == WEIGHTING_RULES
+                is_later = manifest["format_version"] == MANIFEST_FORMAT_VERSION
                 (later_entries if is_later else earlier_entries).append(entry)
         assert earlier_entries[-1]["flagged"] and later_entries[0]["flagged"]
         await verify_cluster(cluster)
@@ -119,8 +122,6 @@ async def test_replica_returns_to_the_earlier_release_before_the_takeover(tmp_pa
         await start_released_load(cluster, release_tree)
         await restart_process(replica := cluster.replicas[0])
         await cluster.wait_until_ready(replica)
-        await replica.kill()
-        (replica.data_directory / "etcd").rename(replica.data_directory.with_name("etcd"))
         await restart_process(replica, release_tree)
         await cluster.wait_until_ready(replica)
         await cluster.wait_for_commits()

@@ -1,4 +1,4 @@
-"""Programs of releases 0.1 and 0.2, as their headers identify them, are told to upgrade."""
+"""Programs of retired releases, as their headers identify them, are told to upgrade."""
 
 import asyncio
 
@@ -10,7 +10,7 @@ from tests.support.coordinator.cluster import run_cluster
 from tests.support.coordinator.etcd.member_cluster import MemberCluster
 from tests.support.polling import wait_until
 
-ADVICE = "runs fedspectra 0.1 or 0.2, which cannot work with release 0.4.0. Stop it, install"
+ADVICE = "runs fedspectra 0.3 or earlier, which cannot work with release 0.5.0. Stop it, install"
 RETIRED_HEADERS = ["Prefer: processing\r\nContent-Length: 0", "User-Agent: fedspectra/0.2.0"]
 SUPPORTED_HEADERS = ["User-Agent: fedspectra/0.3.0", "User-Agent: curl/8", "Content-Length: 0"]
 
@@ -35,15 +35,19 @@ async def test_only_retired_banks_are_refused(tmp_path):
             )
             assert reply.split()[1] == ("403" if is_retired else "200")
             assert (f"a {ADVICE}" in reply) == is_retired
-            assert "Fedspectra-Protocol: 3\r\n" in reply
+            assert "Fedspectra-Protocol: 4\r\n" in reply
 
 
-@pytest.mark.parametrize("replica_count", [3, 5])
-async def test_member_does_not_start_beside_a_retired_replica(tmp_path, monkeypatch, replica_count):
+@pytest.mark.parametrize(
+    ("replica_count", "headers"), [(3, {}), (5, {}), (3, {"Fedspectra-Release": "0.3.0"})]
+)
+async def test_member_does_not_start_beside_a_retired_replica(
+    tmp_path, monkeypatch, replica_count, headers
+):
     async with MemberCluster(tmp_path, replica_count) as cluster:
         await cluster.stop_members(2)
         with monkeypatch.context() as patch:
-            patch.setattr(messages, "_VERSION_HEADERS", {})
+            patch.setattr(messages, "_VERSION_HEADERS", headers)
             cluster.start_members(2)
             await wait_until(lambda: f"replica-1 {ADVICE}" in cluster.members[2].waiting_reason)
             assert not (await cluster.members[2].read_status()).is_voting

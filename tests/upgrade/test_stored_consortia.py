@@ -9,6 +9,7 @@ import shutil
 
 import pytest
 
+from fedspectra.protocol.manifest import WEIGHTING_RULES
 from fedspectra.simulation.generation import generate_consortium
 from tests.faults.cluster import ClusterSettings, observe_cluster
 from tests.faults.processes import REPOSITORY_DIRECTORY
@@ -104,7 +105,8 @@ async def test_consortium_continues_with_its_versions_flags_and_revocations(
         for replica in cluster.replicas:
             assert await cluster.observer.read_json(replica.name, path) == expected["header"]
         await cluster.stop_load()
-        assert "Versions 1 to " in await verify_cluster(cluster)
+        has_earlier_rules = RELEASES[release_name].weighting_rules < WEIGHTING_RULES
+        assert ("Versions 1 to " in await verify_cluster(cluster)) == has_earlier_rules
         # This succeeds only if the cluster has the head and the audit log of the earlier backup.
         await run_command(
             REPOSITORY_DIRECTORY, "backup", tmp_path / "kits/operator", tmp_path / "backup"

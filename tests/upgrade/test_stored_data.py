@@ -7,6 +7,8 @@ import pytest
 from tests.faults.cluster import verify_versions
 from tests.faults.processes import REPOSITORY_DIRECTORY
 from tests.support.upgrade.releases import (
+    RELEASES,
+    extract_release,
     restart_process,
     run_command,
     run_released_cluster,
@@ -14,12 +16,12 @@ from tests.support.upgrade.releases import (
 )
 
 
-@pytest.mark.parametrize("source", ["running replicas", "survivor", "backup"])
+@pytest.mark.parametrize("source", ["stopped replicas", "survivor", "backup"])
 async def test_packed_versions_and_revocations_of_release_0_3_are_kept(
-    tmp_path, release_tree, monkeypatch, source
+    tmp_path, monkeypatch, source
 ):
     monkeypatch.setenv("PACK_VERSION_COUNT", "4")
-    tree = release_tree
+    tree = extract_release(RELEASES["0.3.0"])
     operator_kit, backup_directory = tmp_path / "kits" / "operator", tmp_path / "backup"
     async with run_released_cluster(tmp_path, tree) as cluster:
         first, *others = cluster.replicas
@@ -31,10 +33,11 @@ async def test_packed_versions_and_revocations_of_release_0_3_are_kept(
         await run_command(tree, "backup", operator_kit, backup_directory)
         backup = json.loads((backup_directory / "backup.json").read_bytes())
 
-        if source == "running replicas":
+        if source == "stopped replicas":
             for replica in cluster.replicas:
-                await restart_process(replica)
-                await cluster.wait_until_ready(replica)
+                await replica.kill()
+                replica.source_tree = REPOSITORY_DIRECTORY
+            await cluster.recover_replicas()
         else:
             await restart_process(first, tree)  # A ready replica has every version.
             await cluster.wait_until_ready(first)

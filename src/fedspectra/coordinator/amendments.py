@@ -9,6 +9,7 @@ from fedspectra.coordinator import audit
 from fedspectra.coordinator.replica import Replica
 from fedspectra.coordinator.rounds.deferral import check_round_change
 from fedspectra.coordinator.storage.chain import LatestVersion
+from fedspectra.coordinator.storage.lineages import read_lineage
 from fedspectra.coordinator.upgrade import is_earlier_release
 from fedspectra.protocol.base import compute_digest
 from fedspectra.protocol.errors import InputError
@@ -71,12 +72,17 @@ async def publish_amendment(
             check_round_change(basis.state, old_rules, basis.state, new_rules)
             conditions.append(basis.compare_untrained_batches())
         version = basis.state.version + 1
+        if source_version is not None and new_model:
+            lineage = (await read_lineage(chain, source_version)).republish_as(version)
+        else:
+            lineage = await read_lineage(chain, basis.state.version)
         is_proposed = new_policy.proposal and new_policy.proposal.version == version
         if await replica.driver.amender.commit_amendment(
             basis,
             latest,
             new_policy,
             new_model,
+            lineage,
             initialization=initialization if is_proposed else UNSET,
             audit_entries=[
                 audit.create_audit_entry(operation_id, [create_record(f"version {version}")])

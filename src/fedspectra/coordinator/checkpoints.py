@@ -86,7 +86,6 @@ class CheckpointKeeper:
 
     async def run(self) -> None:
         """Save each change and confirm each version, until cancelled."""
-        await self._metadata.changed.wait_until(lambda: self._metadata.view.state.is_upgraded)
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._save_changes())
             tasks.create_task(self._confirm_versions())
@@ -94,16 +93,13 @@ class CheckpointKeeper:
 
     async def refresh(self) -> None:
         """Try to save the view's version. A failure is logged, and `run` repeats the save."""
-        state = self._metadata.view.state
-        if state.is_upgraded:
-            with contextlib.suppress(UnavailableError):
-                await self.save_position(
-                    self._member.state.history_id, CheckpointPosition(state.version)
-                )
+        position = CheckpointPosition(self._metadata.view.state.version)
+        with contextlib.suppress(UnavailableError):
+            await self.save_position(self._member.state.history_id, position)
 
     async def wait_for_majority(self, version: int) -> None:
         """Return once a majority's checkpoints have `version`, or raise UnavailableError."""
-        if version > self._confirmed_version and self._metadata.view.state.is_upgraded:
+        if version > self._confirmed_version:
             try:
                 async with asyncio.timeout(_WAIT_TIMEOUT):
                     await self._confirmed.wait_until(lambda: version <= self._confirmed_version)

@@ -20,6 +20,7 @@ from fedspectra.pki import layout
 from fedspectra.protocol.base import ClientId, compute_digest
 from fedspectra.protocol.errors import ConfigurationError, StorageError, UnavailableError
 from fedspectra.protocol.kit import Enrollment
+from fedspectra.protocol.lineage import Lineage
 from fedspectra.protocol.manifest import Manifest
 from fedspectra.protocol.policy import list_policy_changes
 from fedspectra.protocol.tensors import TensorLayout
@@ -83,6 +84,7 @@ async def _create_first_version(genesis: Genesis, store: ReplicatedStore) -> Pub
             policy=genesis.policy,
             model=genesis.model,
             detector_state=create_initial_state(),
+            lineage=Lineage(),
             seal=seal,
         )
         return create_publication(content, None)
@@ -99,6 +101,7 @@ async def _create_first_version(genesis: Genesis, store: ReplicatedStore) -> Pub
         model=await store.read_blob(parent.model_digest),
         detector_state=await store.read_blob(parent.detector_state_digest),
         optimizer_state=await store.read_blob(optimizer_digest) if optimizer_digest else None,
+        lineage=parent.lineage,
         seal=seal,
     )
     return create_publication(content, Head(header=parent, header_digest=digest))

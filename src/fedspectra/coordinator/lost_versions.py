@@ -16,6 +16,7 @@ from fedspectra.coordinator.restore.fence import SeenHeader, is_accounted_for
 from fedspectra.coordinator.restore.floor import compute_version_floor
 from fedspectra.coordinator.restore.record import read_version_floor
 from fedspectra.coordinator.storage.chain import VersionChain
+from fedspectra.coordinator.storage.lineages import read_lineage
 from fedspectra.coordinator.storage.metadata import MetadataStore
 from fedspectra.coordinator.storage.proofs import read_proof_contents, save_proof
 from fedspectra.coordinator.storage.replication import ReplicatedStore
@@ -144,6 +145,7 @@ class LossHandler:
             model=self._chain.latest.model,
             detector_state=await store.read_blob(parent.header.detector_state_digest),
             optimizer_state=await store.read_blob(optimizer_digest) if optimizer_digest else None,
+            lineage=await read_lineage(self._chain, parent.header.version),
             seal=create_empty_seal(basis.state.enrollments),
         )
         publication = create_publication(content, parent)

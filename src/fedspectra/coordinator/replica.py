@@ -40,7 +40,7 @@ from fedspectra.coordinator.storage.packing import Packer
 from fedspectra.coordinator.storage.peers import PeerFiles
 from fedspectra.coordinator.storage.recovery import Recovery
 from fedspectra.coordinator.storage.replication import ReplicatedStore
-from fedspectra.coordinator.upgrade import complete_upgrade, is_earlier_release
+from fedspectra.coordinator.upgrade import complete_upgrade
 from fedspectra.protocol.base import ClientId, Digest
 from fedspectra.protocol.configuration import ReplicaProgress
 from fedspectra.protocol.errors import StorageError, UnavailableError
@@ -74,7 +74,7 @@ class Replica:
         self.version_announced = GradualSignal()
         """Follows `chain.advanced`, for the long polls."""
         self.member = EtcdMember(
-            config, partial(read_stored_content, config), self._allows_demotion
+            config, partial(read_stored_content, config), lambda: self.is_caught_up
         )
         self.metadata = MetadataStore(
             self.member.gateway,
@@ -336,12 +336,6 @@ class Replica:
         is_withdrawn = self.load.slowness.cause or self.config.describe_exclusion()
         is_current = self.is_caught_up and not self._fetch_failure
         return Heartbeat(is_current and has_space and not is_withdrawn, version)
-
-    def _allows_demotion(self) -> bool:
-        """Return whether every replica runs a release that ends a demotion before a promotion."""
-        releases = self.health.releases
-        names = releases.keys() & self.config.configuration.current.names
-        return self.is_caught_up and not any(is_earlier_release(releases[each]) for each in names)
 
     async def _initialize_cluster(self) -> None:
         if not self.metadata.is_initialized:

@@ -1,6 +1,6 @@
 """Which releases a replica works with, and the switch to its own rules after an upgrade.
 
-While the head has an earlier format version, only the replicas of release 0.3 accept changes, seal
+While the head has an earlier format version, only the replicas of release 0.4 accept changes, seal
 and commit. This replica stores their files and serves their versions.
 """
 
@@ -25,6 +25,8 @@ _POLL_INTERVAL = 0.25
 _SILENCE_TIMEOUT = 5.0
 """A replica of an earlier release counts as stopped after this long without a heartbeat."""
 _EARLIER_RELEASE_PATTERN = re.compile(r"0\.[123]\..*")
+_EARLIER_FORMAT_PATTERN = re.compile(r"0\.[1234]\..*")
+"""The releases that cannot read a head of `HEAD_FORMAT_VERSION`."""
 _FIRST_RELEASE_HEADERS = [("Prefer", "processing"), ("Content-Length", "0")]
 """Release 0.1 sends no User-Agent. These follow `Host` in each of its requests without a body."""
 UPGRADE_REASON = (
@@ -34,11 +36,13 @@ UPGRADE_REASON = (
 
 
 def check_sender_release(request: Request) -> None:
-    """Raise `RejectedError` if a program of release 0.1 or 0.2 has sent `request`."""
+    """Raise `RejectedError` if `request` is from release 0.1 or 0.2, or a replica of 0.3."""
     if request.path == "/etcd/status":
         return  # Such a replica ignores a refused status, but logs the refusal of its next request.
     if "User-Agent" in request.headers:
-        is_retired = (request.release or "").startswith("0.2.")
+        is_retired = (request.release or "").startswith("0.2.") or (
+            request.identity.role == "replica" and is_earlier_release(request.release)
+        )
     else:
         headers = list(request.headers.items())[1:3]
         is_retired = request.identity.role == "replica" or headers == _FIRST_RELEASE_HEADERS
@@ -52,10 +56,10 @@ def is_earlier_release(release: str | None) -> bool:
 
 
 def describe_retired_release(name: str) -> str:
-    """Return the error message about the party `name`, which runs release 0.1 or 0.2."""
+    """Return the error message about the party `name`, which runs a retired release."""
     return (
-        f"{name} runs fedspectra 0.1 or 0.2, which cannot work with release {RELEASE}. Stop it, "
-        f"install release {RELEASE}, and start it on the same directories"
+        f"{name} runs fedspectra 0.3 or earlier, which cannot work with release {RELEASE}. Stop "
+        f"it, install release {RELEASE}, and start it on the same directories"
     )
 
 
@@ -71,12 +75,12 @@ async def complete_upgrade(metadata: MetadataStore, configuration: Configuration
     old_seen_at = time.monotonic()
     while not metadata.view.state.is_upgraded:
         heartbeats = await metadata.read_heartbeats()
-        # A replica of release 0.3 may change the replicas meanwhile.
+        # A replica of release 0.4 may change the replicas meanwhile.
         basis, names = metadata.view, configuration.current.names
         revisions = {
             name: heartbeat.revision
             for name, heartbeat in heartbeats.items()
-            if is_earlier_release(heartbeat.release)
+            if _EARLIER_FORMAT_PATTERN.fullmatch(heartbeat.release)
         }
         if revisions != old_revisions:
             old_revisions, old_seen_at = revisions, time.monotonic()

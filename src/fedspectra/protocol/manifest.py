@@ -8,12 +8,13 @@ import msgspec
 from fedspectra.protocol.base import ClientId, Digest, Message
 from fedspectra.protocol.evidence import Cursor, Evidence, FeedStatus
 from fedspectra.protocol.incident import Incident
+from fedspectra.protocol.lineage import Lineage
 from fedspectra.protocol.model import Direction, ValidationMetrics
 from fedspectra.protocol.model_change import Initialization
 from fedspectra.protocol.policy import Policy
 from fedspectra.protocol.signature import CounterpartyCounts, Diagnosis, Signature, TableName
 
-MANIFEST_FORMAT_VERSION = 2
+MANIFEST_FORMAT_VERSION = 3
 WEIGHTING_RULES = 4
 """Raise this whenever the same scores would give other decisions, weights or detector state."""
 
@@ -98,6 +99,8 @@ class Manifest(Message, frozen=True, kw_only=True):
     """Banks that an operator has left out of `enrolled_account_count`, if there are any."""
     initialization: Initialization | msgspec.UnsetType = msgspec.UNSET
     """Of the model that this version is the first to propose."""
+    lineage: Lineage | msgspec.UnsetType = msgspec.UNSET
+    """That of the header."""
     contributors: tuple[Contributor, ...]
 
 

@@ -13,7 +13,7 @@ from fedspectra.protocol.model import ModelSpec
 from fedspectra.protocol.tensors import decode_tensors, encode_tensors
 
 
-class Initialization(Message, frozen=True, kw_only=True):
+class Initialization(Message, frozen=True, kw_only=True, omit_defaults=True):
     """The first parameters of a proposed model, as a function of those that it will replace."""
 
     source: ModelSpec
@@ -25,6 +25,8 @@ class Initialization(Message, frozen=True, kw_only=True):
     """By name of a tensor that is kept: its axis with one weight per node input."""
     link_input_axes: dict[str, int] = {}
     """The same for the inputs of the link head."""
+    is_new_network: bool = False
+    """Whether the result is untrained although only the features change."""
 
     def convert_model(self, content: bytes, target: ModelSpec) -> bytes:
         """Return the model file of `target`, given the file `content` of `source`."""

@@ -13,6 +13,7 @@ from fedspectra.protocol.limits import (
     MAX_INACTIVITY_TIMEOUT,
     MAX_METADATA_BYTES,
 )
+from fedspectra.protocol.lineage import Lineage
 from fedspectra.protocol.manifest import Contributor, VersionOrigin
 from fedspectra.protocol.model import ValidationMetrics
 from fedspectra.protocol.signature import ScoreReport
@@ -22,8 +23,8 @@ from fedspectra.protocol.update import Update
 
 HEADER_FORMAT_VERSION = 1
 
-PROTOCOL_VERSION = 3
-"""Releases 0.2 and 0.3 have version 2, and do not send `PROTOCOL_HEADER`."""
+PROTOCOL_VERSION = 4
+"""Release 0.4 has version 3. Earlier releases do not send `PROTOCOL_HEADER`."""
 RELEASE = __version__
 USER_AGENT = f"fedspectra/{RELEASE}"
 
@@ -85,6 +86,9 @@ class VersionHeader(Message, frozen=True, kw_only=True):
     before the first restore by release 0.4 or later."""
     bridges: Bridges | msgspec.UnsetType = msgspec.UNSET
     """The gaps in this version's history, which an operator has accepted in a restore."""
+    lineage: Lineage | msgspec.UnsetType = msgspec.UNSET
+    """Unset until the first version that release 0.5 or later commits. A restore of such a history
+    leaves it unset for the versions that it publishes."""
 
     @property
     def blob_digests(self) -> tuple[Digest, ...]:

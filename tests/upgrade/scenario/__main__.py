@@ -1,4 +1,4 @@
-"""Upgrades a live consortium of 0.3, and then uses 0.4 through incidents, kills and a restore.
+"""Upgrades a live consortium of 0.4, and then uses 0.5 through incidents, kills and a restore.
 
     python -m tests.upgrade.scenario OUTPUT_DIRECTORY [--seed N] [--offline-from RELEASE]
 
@@ -50,7 +50,7 @@ def run_live_upgrade(directory, seed):
         tempfile.TemporaryDirectory() as s3_directory,
         run_seaweedfs(Path(s3_directory)) as s3_client,
         create_scenario(
-            directory, "0.3.0", f"--banks 8 --min-accounts 40000 --seed {seed}"
+            directory, "0.4.0", f"--banks 8 --min-accounts 40000 --seed {seed}"
         ) as scenario,
     ):
         scenario.connect_webhooks(url, events)
@@ -58,7 +58,6 @@ def run_live_upgrade(directory, seed):
         steps.open_duplicate_incident(scenario)
         steps.upgrade_replicas(scenario)
         steps.upgrade_banks(scenario, PostgresqlTable(postgresql_url), S3Table(s3_client))
-        steps.refuse_model_change(scenario)
         steps.enroll_many_banks(scenario)
         steps.drop_rows_beside_standby(scenario)
         steps.add_phantoms_in_postgresql(scenario)
@@ -67,7 +66,7 @@ def run_live_upgrade(directory, seed):
         steps.hold_bad_versions(scenario)
         steps.change_model(scenario)
         steps.renew_certificates(scenario)
-        steps.verify_versions(scenario, "0.4 verifies both releases' versions")
+        steps.verify_versions(scenario, "0.5 verifies both releases' versions")
         scenario.consortium.run_operator_command("backup", "backup")
         incidents = scenario.consortium.query_operator("incidents")
         steps.restore_backup(scenario, "backup")

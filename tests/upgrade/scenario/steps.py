@@ -20,7 +20,7 @@ from tests.upgrade.scenario.endpoints import ScoreCaller
 from tests.upgrade.scenario.state import INITIAL_FEATURES
 
 # The indexes of the banks with a role. Large banks with times of day come first.
-PHANTOM, DROP, DELTA, DUPLICATE, SUSPENDED, LAST_UPGRADED = 0, 1, 2, 3, 6, 7
+PHANTOM, DROP, DELTA, DUPLICATE, SUSPENDED = 0, 1, 2, 3, 6
 CURRENT_SETTINGS = "[feed]\nexport_interval = 300\n[reconciliation]\nmatching = true\n"
 STANDBY_FIRST_SNAPSHOT = 1_000_000_001
 
@@ -53,14 +53,14 @@ def start_released_consortium(scenario):
 
 def open_duplicate_incident(scenario):
     (bank := scenario.banks[DUPLICATE]).fault = duplicate_rows
-    scenario.deliver_until("0.3 flags duplicates", lambda: scenario.is_flagged(bank), 8)
+    scenario.deliver_until("0.4 flags duplicates", lambda: scenario.is_flagged(bank), 8)
 
 
 def upgrade_replicas(scenario):
     consortium, bank = scenario.consortium, scenario.banks[DUPLICATE]
     (incident,) = scenario.list_incidents(bank)
-    consortium.run_operator_command("backup", "backup-0.3")
-    verify_versions(scenario, "0.3 verifies its versions")
+    consortium.run_operator_command("backup", "backup-0.4")
+    verify_versions(scenario, "0.4 verifies its versions")
     for name in consortium.addresses:
         consortium.stop_process(name)
         consortium.start_replica(name, CURRENT_TREE)
@@ -68,8 +68,10 @@ def upgrade_replicas(scenario):
         scenario.deliver_parts(1)
     consortium.tree = CURRENT_TREE
     scenario.deliver_parts(1)
-    rules = [manifest["weighting_rules"] for manifest in scenario.manifests]
-    scenario.record_check("0.4 takes over", rules == sorted(rules) and rules[-1] == 4, rules[-8:])
+    formats = [manifest["format_version"] for manifest in scenario.manifests]
+    scenario.record_check(
+        "0.5 takes over", formats == sorted(formats) and formats[-1] == 3, formats[-8:]
+    )
     check_open_incident(scenario, bank, incident, "the replicas' upgrade")
 
 
@@ -85,32 +87,23 @@ def upgrade_bank(scenario, bank, table=None):
     scenario.start_client(bank)
     assert poll_until(
         lambda: (
-            scenario.fetch_manifests() and scenario.entries[bank.id]["release"].startswith("0.4")
+            scenario.fetch_manifests() and scenario.entries[bank.id]["release"].startswith("0.5")
         )
-    ), f"{bank.id} has sent no update of 0.4"
+    ), f"{bank.id} has sent no update of 0.5"
 
 
 def upgrade_banks(scenario, postgresql_table, s3_table):
-    """Three banks also move their transfers to a new source. One bank stays on 0.3."""
+    """Three banks also move their transfers to a new source."""
     bank = scenario.banks[DUPLICATE]
     (incident,) = scenario.list_incidents(bank)
     delta_table = DeltaTable(scenario.banks[DELTA].directory / "delta")
-    for index in range(LAST_UPGRADED):
+    for index in range(len(scenario.banks)):
         table = {PHANTOM: postgresql_table, DROP: s3_table, DELTA: delta_table}.get(index)
         upgrade_bank(scenario, scenario.banks[index], table)
         if index % 2 == 0:
             scenario.deliver_parts(1)
     check_open_incident(scenario, bank, incident, "the banks' upgrade")
     correct_parts(scenario, bank, bank.replace_faulty_parts)
-
-
-def refuse_model_change(scenario):
-    policy_path = scenario.write_policy([*INITIAL_FEATURES, "risk_score"])
-    result = scenario.consortium.run_operator_command("set-policy", policy_path, check=False)
-    bank = scenario.banks[LAST_UPGRADED]
-    is_refused = result.returncode and bank.id in result.stderr
-    scenario.record_check("a 0.3 bank blocks a model change", is_refused, result.stderr.strip())
-    upgrade_bank(scenario, bank)
 
 
 def enroll_many_banks(scenario):
@@ -471,7 +464,7 @@ def upgrade_stopped_consortium(scenario):
     scenario.record_check("an old version has the same bytes", is_equal)
     is_flagged = all(each["flagged"] for each in scenario.list_entries(bank, old_version))
     scenario.record_check("the flag outlasts the upgrade", is_flagged)
-    verify_versions(scenario, "0.4 verifies both releases' versions")
+    verify_versions(scenario, "0.5 verifies both releases' versions")
     restore_backup(scenario, "old-backup")
     scenario.record_check("the flag outlasts a restore", scenario.is_flagged(bank))
     correct_parts(scenario, bank, bank.replace_faulty_parts)

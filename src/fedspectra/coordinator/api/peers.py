@@ -58,19 +58,6 @@ async def put_blob(context: ApiContext, request: Request) -> Response:
     )
 
 
-@ROUTES.add_route("PUT", f"/peer/totals/{SEGMENT_PATTERN}{COMPRESSION_SUFFIX}", "replica")
-async def discard_totals(context: ApiContext, request: Request) -> Response:
-    """A replica of release 0.3 commits only once a majority has taken its control totals."""
-    await request.read_parts(_MAX_BLOB_BYTES)
-    return Response(status=204)
-
-
-@ROUTES.add_route("GET", "/v1/totals", "operator")
-async def list_no_totals(context: ApiContext, request: Request) -> Response:
-    """The `verify` of release 0.3 asks for them, until the operator's machine is upgraded."""
-    return create_json_response([])
-
-
 @ROUTES.add_route("PUT", _SEGMENT_PATH, "replica")
 async def put_segment(context: ApiContext, request: Request) -> Response:
     return await receive_file(context, request, context.replica.store.disk.write_segment)

@@ -23,15 +23,13 @@ from fedspectra.coordinator.http.messages import (
     create_json_response,
 )
 from fedspectra.coordinator.storage.loss_records import LossQueue
-from fedspectra.coordinator.upgrade import describe_retired_release
+from fedspectra.coordinator.upgrade import describe_retired_release, is_earlier_release
 from fedspectra.protocol.kit import ReplicaAddress
 from fedspectra.protocol.wire import RELEASE_HEADER, decode_reply
 
 STATUS_TIMEOUT = 1.5
 JOIN_TIMEOUT = 90.0
 """How long a learner whose replica answers may keep another replica from joining."""
-_OPTIONAL_METHODS = ("unproven-start", "delete-demotion")
-"""A replica of release 0.3 has neither these nor the records that they change."""
 
 Reply = TypeVar("Reply")
 
@@ -120,7 +118,7 @@ class PeerClient:
 
     def __init__(self, config: ReplicaConfig) -> None:
         self.retired_names: set[str] = set()
-        """The peers that have answered their latest call as release 0.1 or 0.2."""
+        """The peers that have answered their latest call as release 0.3 or earlier."""
         self._pools = config.create_peer_pools()
         self._config = config
 
@@ -141,12 +139,11 @@ class PeerClient:
         except OSError as error:
             self.retired_names.discard(name)
             raise EtcdUnavailableError(f"replica {name}: {error!r}") from error
-        if response.status == 200 and RELEASE_HEADER not in response.headers:
+        release = response.headers.get(RELEASE_HEADER)
+        if response.status == 200 and (release is None or is_earlier_release(release)):
             self.retired_names.add(name)
             raise EtcdUnavailableError(describe_retired_release(name))
         self.retired_names.discard(name)
-        if response.status == 404 and method in _OPTIONAL_METHODS:
-            return decode_reply(b"null", reply_type)
         if response.status != 200:
             raise EtcdUnavailableError(f"replica {name}: {response.body.decode(errors='replace')}")
         return decode_reply(response.body, reply_type)

@@ -118,9 +118,6 @@ class MemberStatus(Message, frozen=True, kw_only=True, forbid_unknown_fields=Fal
     """The term of the entry at `commit_index`. 0 if unknown."""
     configuration_sequence: int = 0
     """The number of the latest configuration that the replica has saved."""
-    full_quorum_position: LogPosition | None = None
-    latest_change: tuple[int, int, int] | None = None
-    """Only a peer of release 0.3 reads these two. It relaxes its start rule if they are absent."""
 
     @property
     def has_log(self) -> bool:
@@ -167,6 +164,4 @@ def describe_member(
         commit_index=log.commit_index,
         commit_term=log.commit_term,
         configuration_sequence=configuration_sequence,
-        full_quorum_position=LogPosition(1, 1),
-        latest_change=(state.epoch, *log.position),
     )

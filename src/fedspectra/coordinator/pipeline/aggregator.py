@@ -23,6 +23,7 @@ from fedspectra.coordinator.weighting.messages import PendingUpdate, StartRound
 from fedspectra.coordinator.weighting.process import WeightingProcess
 from fedspectra.protocol.base import ClientId, Digest
 from fedspectra.protocol.errors import StorageError, UnavailableError, unwrap_exception_group
+from fedspectra.protocol.lineage import Lineage
 from fedspectra.protocol.policy import MAX_POLICY_INTEGER, Policy
 
 logger = logging.getLogger(__name__)
@@ -66,7 +67,7 @@ class Aggregator:
             await self._add_updates(state, parent, revoked_clients=())
 
     async def aggregate_round(
-        self, state: RoundState, seal: Seal, parent: LatestVersion
+        self, state: RoundState, seal: Seal, parent: LatestVersion, parent_lineage: Lineage
     ) -> VersionContent:
         """Return the version after `parent`, from the sealed `state`."""
         digest = parent.header.optimizer_state_digest
@@ -90,6 +91,7 @@ class Aggregator:
             model=model,
             detector_state=encoding.result().detector_state,
             optimizer_state=optimizer_state,
+            lineage=parent_lineage.add_round(parent.header.version + 1),
             seal=seal,
             contributors=encoding.result().contributors,
         )

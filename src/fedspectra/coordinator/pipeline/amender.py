@@ -19,9 +19,11 @@ from fedspectra.coordinator.pipeline.publication import VersionContent, create_p
 from fedspectra.coordinator.rounds.sealing import can_seal
 from fedspectra.coordinator.rounds.state import RoundState
 from fedspectra.coordinator.storage.chain import LatestVersion, VersionChain
+from fedspectra.coordinator.storage.lineages import read_lineage
 from fedspectra.coordinator.storage.metadata import MetadataStore, StateView
 from fedspectra.coordinator.storage.replication import BlobNotFoundError, ReplicatedStore
 from fedspectra.protocol.base import ClientId
+from fedspectra.protocol.lineage import Lineage
 from fedspectra.protocol.manifest import Manifest, VersionOrigin
 from fedspectra.protocol.model import ModelProposal
 from fedspectra.protocol.model_change import Initialization
@@ -65,6 +67,7 @@ class Amender:
         parent: LatestVersion,
         policy: Policy,
         model: bytes | None,
+        lineage: Lineage,
         origin: VersionOrigin = "rollback",
         initialization: Initialization | UnsetType = UNSET,
         audit_entries: Sequence[Put] = (),
@@ -86,6 +89,7 @@ class Amender:
             detector_state=await store.read_blob(head.header.detector_state_digest),
             optimizer_state=await store.read_blob(optimizer_digest) if optimizer_digest else None,
             initialization=initialization,
+            lineage=lineage,
             seal=create_empty_seal(basis.state.enrollments),
         )
         publication = create_publication(content, head)
@@ -112,7 +116,7 @@ class Amender:
         proposal = parent.policy.proposal
         assert proposal
         try:
-            model = await self._create_model(proposal, parent.model)
+            model, lineage = await self._create_model(proposal, parent)
         except (BlobNotFoundError, RejectedError) as error:
             logger.error("the model cannot change; withdraw the change and repeat it: %s", error)
             head = msgspec.structs.replace(basis.state.head, is_switch_due=False)
@@ -120,13 +124,23 @@ class Amender:
             return
         policy = msgspec.structs.replace(parent.policy, model=proposal.model, proposal=UNSET)
         origin: VersionOrigin = "model_change" if proposal.rollback_version is None else "rollback"
-        if await self.commit_amendment(basis, parent, policy, model, origin):
+        if await self.commit_amendment(basis, parent, policy, model, lineage, origin):
             logger.info("version %d has the proposed model", basis.state.version + 1)
 
-    async def _create_model(self, proposal: ModelProposal, latest_model: bytes) -> bytes:
-        if proposal.rollback_version is not None:
-            return await self.chain.read_model(proposal.rollback_version)
+    async def _create_model(
+        self, proposal: ModelProposal, parent: LatestVersion
+    ) -> tuple[bytes, Lineage]:
+        version = parent.header.version + 1
+        if (source_version := proposal.rollback_version) is not None:
+            lineage = await read_lineage(self.chain, source_version)
+            return await self.chain.read_model(source_version), lineage.republish_as(version)
         header = await self.chain.read_header(proposal.version)
         manifest = decode_message(await self.store.read_blob(header.manifest_digest), Manifest)
-        assert manifest.initialization
-        return manifest.initialization.convert_model(latest_model, proposal.model)
+        initialization = manifest.initialization
+        assert initialization
+        lineage = await read_lineage(self.chain, parent.header.version)
+        if initialization.is_new_network or not proposal.model.has_same_network(
+            parent.policy.model
+        ):
+            lineage = lineage.start_network(version)
+        return initialization.convert_model(parent.model, proposal.model), lineage

@@ -33,6 +33,7 @@ from fedspectra.coordinator.rounds.state import (
 )
 from fedspectra.coordinator.status import LOST_SEGMENT_ADVICE
 from fedspectra.coordinator.storage.chain import VersionChain
+from fedspectra.coordinator.storage.lineages import read_lineage
 from fedspectra.coordinator.storage.metadata import MetadataStore, StateView
 from fedspectra.coordinator.storage.replication import LostSegmentError, ReplicatedStore
 from fedspectra.protocol.errors import StorageError, UnavailableError
@@ -180,7 +181,8 @@ class RoundDriver:
         self.clock.observe_state(state)
         round_started_at = started_at - self.clock.get_elapsed()
         if not (result := self._result) or result.head_revision != basis.head_revision:
-            content = await self._aggregator.aggregate_round(state, seal, parent)
+            lineage = await read_lineage(self._chain, state.version)
+            content = await self._aggregator.aggregate_round(state, seal, parent, lineage)
             result = self._result = _RoundResult(basis.head_revision, content)
             self.lost_segment = None
         if result.unstored_publication:

@@ -9,6 +9,7 @@ import msgspec
 from fedspectra.coordinator.rounds.records import Head, Seal
 from fedspectra.detection.digest import PARAMETERS_DIGEST
 from fedspectra.protocol.base import ClientId, Digest, Message, compute_digest
+from fedspectra.protocol.lineage import Lineage
 from fedspectra.protocol.manifest import (
     WEIGHTING_RULES,
     Contributor,
@@ -63,6 +64,7 @@ class VersionContent:
     detector_state: bytes
     optimizer_state: bytes | None = None
     initialization: Initialization | msgspec.UnsetType = msgspec.UNSET
+    lineage: Lineage | msgspec.UnsetType = msgspec.UNSET
     seal: Seal
     contributors: EncodedContributors = _NO_CONTRIBUTORS
 
@@ -106,6 +108,7 @@ def create_publication(content: VersionContent, parent: Head | None) -> Publicat
         revoked_clients=content.seal.revoked_clients,
         suspended_clients=content.seal.suspended_clients or msgspec.UNSET,
         initialization=content.initialization,
+        lineage=content.lineage,
         contributors=msgspec.Raw(content.contributors.content),  # type: ignore[arg-type]
     )
     restore_version = parent.header.restore_version if parent else msgspec.UNSET
@@ -126,5 +129,6 @@ def create_publication(content: VersionContent, parent: Head | None) -> Publicat
         validation=content.contributors.validation,
         restore_version=content.version if content.begins_cluster else restore_version,
         bridges=bridges | (content.new_bridges or {}) or msgspec.UNSET,
+        lineage=manifest.lineage,
     )
     return Publication(header, add_blob(msgspec.json.encode(header)), blobs)

@@ -253,5 +253,5 @@ def _find_rollback(files: StoredFiles, restored: RestorePoint, version: int) -> 
         if header.version == version and files.read_blob(header.model_digest):
             content = files.read_blob(header.manifest_digest)
             model = decode_message(content, Manifest).policy.model if content else None
-            return Amendment(model_digest=header.model_digest, model=model)
+            return Amendment(model_digest=header.model_digest, model=model, lineage=header.lineage)
     return None

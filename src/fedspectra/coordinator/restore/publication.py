@@ -46,6 +46,9 @@ async def _create_amended_version(
     policy, model = amendment.policy or manifest.policy, amendment.model or manifest.policy.model
     if (policy.model, policy.proposal) != (model, manifest.policy.proposal):
         policy = msgspec.structs.replace(policy, model=model, proposal=msgspec.UNSET)
+    lineage = header.lineage
+    if amendment.model_digest:
+        lineage = amendment.lineage and amendment.lineage.republish_as(header.version + 1)
     content = VersionContent(
         version=header.version + 1,
         round=header.round,
@@ -54,6 +57,7 @@ async def _create_amended_version(
         model=await store.read_blob(amendment.model_digest or header.model_digest),
         detector_state=await store.read_blob(header.detector_state_digest),
         optimizer_state=await store.read_blob(optimizer_digest) if optimizer_digest else None,
+        lineage=lineage,
         seal=seal,
     )
     return create_publication(content, parent)

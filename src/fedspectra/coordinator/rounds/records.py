@@ -7,7 +7,7 @@ import msgspec
 from fedspectra.protocol.base import ClientId, Digest, Message
 from fedspectra.protocol.wire import VersionHeader
 
-HEAD_FORMAT_VERSION = 5
+HEAD_FORMAT_VERSION = 6
 """Covers every record here, and the layout of segments."""
 MIN_HEAD_FORMAT_VERSION = 2
 """The records of this format and all later ones decode with the types here."""

@@ -212,6 +212,11 @@ class VersionChain:
         """Return the digest of the header of `versions[index]`, for a non-negative `index`."""
         return self._header_digests[index * DIGEST_BYTES : (index + 1) * DIGEST_BYTES].hex()
 
+    def list_amendment_indices(self) -> list[int]:
+        """Return the index of each version that is not the result of the round after its parent."""
+        is_amendment = (np.diff(self._rounds) != 1) | (np.diff(self.versions) != 1)
+        return [int(index) + 1 for index in np.flatnonzero(is_amendment)]
+
     def find_version_of_round(self, round_number: int) -> int:
         """Return the first version whose round is at least `round_number`, a committed round."""
         return self.versions[bisect.bisect_left(self._rounds, round_number)]

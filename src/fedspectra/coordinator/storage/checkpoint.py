@@ -17,6 +17,7 @@ from fedspectra.coordinator.rounds.records import Head
 from fedspectra.coordinator.storage.disk import CHECKPOINT_FILE, DiskStore, read_file
 from fedspectra.protocol.base import Digest, Message, compute_digest
 from fedspectra.protocol.errors import StorageError
+from fedspectra.protocol.lineage import Lineage
 from fedspectra.protocol.model import ModelSpec
 from fedspectra.protocol.operator import AuditRecord, OperatorState, RestorePoint
 from fedspectra.protocol.policy import Policy
@@ -41,6 +42,8 @@ class Amendment(Message, frozen=True):
     model_digest: Digest | None = None
     model: ModelSpec | None = None
     """That of `model_digest`, or None for the restored version's."""
+    lineage: Lineage | msgspec.UnsetType = msgspec.UNSET
+    """That of the version with `model_digest`, if its header has one."""
 
 
 class UnpublishedRestore(Message, frozen=True, kw_only=True):

@@ -116,6 +116,7 @@ def _derive_header(manifest: Manifest, manifest_digest: Digest) -> VersionHeader
         contributor_count=len(manifest.contributors),
         flagged_count=sum(contributor.flagged for contributor in manifest.contributors),
         validation=summarize_validation(manifest.contributors),
+        lineage=manifest.lineage,
     )
 
 

@@ -73,9 +73,6 @@ logger = logging.getLogger(__name__)
 _HEAD_KEY = STATE_PREFIX + "head"
 _CONFIGURATION_KEY = STATE_PREFIX + "configuration"
 _RECORD_PREFIX = STATE_PREFIX + "batches/"
-_FORMAT_4_ENROLLMENT_WRITE = Put(STATE_PREFIX + "enrollment", b"")
-_FORMAT_4_INCARNATION_WRITE = Put(STATE_PREFIX + "incarnation", b"")
-"""Release 0.3 has no tokens, and compares the revisions of these keys and of the head."""
 _CLIENT_PREFIX = "/fedspectra/clients/"
 _HEARTBEAT_PREFIX = "/fedspectra/heartbeats/"
 _RELEASE_PREFIX = "/fedspectra/releases/"
@@ -191,7 +188,7 @@ class MetadataStore:
         """Invalidate the acknowledgements that this replica gave before it started."""
         # The first transaction repeats until a majority confirms it, so it must not change a guard.
         await self._write_barrier()
-        await self._transact([], [_FORMAT_4_INCARNATION_WRITE], ["incarnation"])
+        await self._transact([], [], ["incarnation"])
 
     def create_initialization_guard(self) -> list[Compare]:
         """Return the conditions for `initialize`. Call this before replicating the blobs."""
@@ -208,15 +205,14 @@ class MetadataStore:
         await self._transact(guard, [_put_json(_HEAD_KEY, head)], GUARDS)
 
     async def upgrade_head(self) -> None:
-        """Try to raise the head's format version, which fails every later write of release 0.3."""
+        """Try to raise the head's format version, which fails every later write of release 0.4."""
         with contextlib.suppress(EtcdUnavailableError):
             result = await self._gateway.read_range(_HEAD_KEY)
             [item] = result.items
             if (head := _decode_head(item.value)).format_version < HEAD_FORMAT_VERSION:
                 head = msgspec.structs.replace(head, format_version=HEAD_FORMAT_VERSION)
                 compare = [create_unchanged_condition(_HEAD_KEY, item.value, result.revision)]
-                writes = [_put_json(_HEAD_KEY, head), _FORMAT_4_ENROLLMENT_WRITE]
-                await self._transact(compare, writes, GUARDS)
+                await self._transact(compare, [_put_json(_HEAD_KEY, head)], GUARDS)
 
     async def append_record(self, basis: StateView, record: RoundRecord) -> None:
         """Add `record` to the round that is open in `basis`, if that is still current."""

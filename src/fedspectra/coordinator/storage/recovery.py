@@ -99,8 +99,7 @@ class Recovery:
         latest = self._chain.latest
         last_round = latest.header.round - latest.policy.rounds.payload_retention
         await asyncio.to_thread(self._store.disk.delete_segments, last_round)
-        if self._metadata.view.state.is_upgraded:
-            await asyncio.to_thread(self._store.disk.delete_totals_files)
+        await asyncio.to_thread(self._store.disk.delete_totals_files)
 
     async def _recover_round_segments(self) -> None:
         state, now = self._metadata.view.state, time.monotonic()
