@@ -53,6 +53,9 @@ class Conventions:
     end_to_end_id_share: float
     vendor: int | None
     local_holidays: tuple[int, ...]
+    collection_credit_time: str = "settlement"
+    export_delay_seconds: float = 0.0
+    """A constant lag, in addition to the varying `export_lag_seconds`."""
 
 
 @dataclass(frozen=True)

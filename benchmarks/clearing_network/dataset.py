@@ -9,6 +9,7 @@ import pyarrow.parquet as pq
 
 from .banks import Bank, draw_banks
 from .calendar import STEP_SECONDS, Calendar, draw_calendar
+from .direct_debits import draw_collections, draw_late_conventions
 from .exports import draw_clean_rows
 from .faults import apply_incidents, draw_incidents
 from .payments import (
@@ -66,16 +67,33 @@ class Network:
         return pa.table(columns), pa.table(hidden)
 
 
-def generate_network(seed, bank_count=64, stream_days=6, history_days=7, scale=1.0, clean=False):
+def generate_network(
+    seed,
+    bank_count=64,
+    stream_days=6,
+    history_days=7,
+    scale=1.0,
+    clean=False,
+    direct_debit_share=0.0,
+    late_bank_share=0.0,
+):
     """Return a network of `bank_count` members. With `clean`, it is the same one without faults.
 
     `scale` multiplies the number of payments, which is about 300,000 a day by default.
+    direct_debits.py describes `direct_debit_share` and `late_bank_share`.
     """
-    random, fault_random = (np.random.default_rng([seed, stream]) for stream in range(2))
+    random, fault_random, debit_random = (np.random.default_rng([seed, i]) for i in (0, 1, 3))
     calendar = draw_calendar(random, history_days, stream_days)
     banks = draw_banks(random, calendar, bank_count, scale)
+    banks = draw_late_conventions(debit_random, banks, late_bank_share)
     sampler = AccountSampler(random, banks)
-    rows = draw_clean_rows(random, calendar, banks, draw_payments(random, calendar, banks, sampler))
+    payments = [draw_payments(random, calendar, banks, sampler)]
+    if direct_debit_share:
+        payments += (
+            draw_collections(debit_random, calendar, bank, sampler, direct_debit_share)
+            for bank in banks
+        )
+    rows = draw_clean_rows(random, calendar, banks, np.concatenate(payments))
     members = banks[:bank_count]
     incidents = {} if clean else draw_incidents(fault_random, members, calendar.step_count)
     truth = {"seed": seed, "stream_start": calendar.stream_start, "banks": {}}

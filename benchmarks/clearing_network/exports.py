@@ -74,7 +74,7 @@ def draw_clean_rows(random, calendar, banks, payments):
         postings = np.concatenate([debits[outgoing], credits])
         timestamps = debits[indices] if conventions.uses_originator_time else postings
         ready = postings + conventions.export_lag_seconds * random.lognormal(0, 0.5, len(indices))
-        ready = defer_times(ready, bank.interruptions)
+        ready = defer_times(ready + conventions.export_delay_seconds, bank.interruptions)
         exported = find_next_time(draw_export_times(random, calendar, conventions), ready)
         order = np.argsort(ready)
         order = order[(timestamps >= calendar.history_start)[order]]
@@ -84,6 +84,11 @@ def draw_clean_rows(random, calendar, banks, payments):
         rows = np.empty(len(order), ROW)
         for name in ("src", "dst", "amount"):
             rows[name] = payments[name][indices]
+        collected = np.flatnonzero(payments["is_collection"][indices])
+        rows["src"][collected], rows["dst"][collected] = (
+            rows["dst"][collected],
+            rows["src"][collected],
+        )
         rows["timestamp"] = timestamps[order] + conventions.clock_skew_seconds
         rows["transfer_id"] = np.arange(len(rows))
         rows["end_to_end_id"] = end_to_end_ids[indices]

@@ -20,7 +20,16 @@ SETTLEMENT_HOURS = (8.5, 13, 17, 18)
 # The relative payment rate at the local hours 0, 3, ..., 24.
 DAILY_PROFILE = (0.3, 0.08, 0.35, 1.6, 1.8, 1.7, 1.4, 0.8, 0.3)
 
-PAYMENT = np.dtype([("src", "i8"), ("dst", "i8"), ("amount", "f8"), ("time", "f8"), ("rail", "i1")])
+PAYMENT = np.dtype(
+    [
+        ("src", "i8"),
+        ("dst", "i8"),
+        ("amount", "f8"),
+        ("time", "f8"),
+        ("rail", "i1"),
+        ("is_collection", "?"),  # `src` originates a payment, and is the payee of a collection.
+    ]
+)
 
 
 class AccountSampler:
@@ -72,7 +81,7 @@ def hash_to_quantiles(values, salt):
 def build_payments(src, dst, amount, time, rail):
     """Return an array of dtype PAYMENT, with `amount` rounded to cents."""
     payments = np.empty(len(src), PAYMENT)
-    columns = (src, dst, np.maximum(np.round(amount, 2), 0.01), time, rail)
+    columns = (src, dst, np.maximum(np.round(amount, 2), 0.01), time, rail, False)
     for name, column in zip(PAYMENT.names, columns, strict=True):
         payments[name] = column
     return payments
@@ -174,7 +183,18 @@ def draw_debit_times(random, calendar, bank, payments):
     file_indices = np.searchsorted(files, debits[is_batch]).clip(max=len(files) - 1)
     submissions = debits.copy()
     submissions[is_batch] = defer_posting(bank, files + delays)[file_indices]
-    return (submissions if conventions.batch_debit_time == "submission" else debits), submissions
+    postings = submissions if conventions.batch_debit_time == "submission" else debits
+    if not (is_collection := payments["is_collection"]).any():
+        return postings, submissions
+    # A direct debit is due on the next banking day, so it waits for the overnight cycle.
+    due = find_next_time(calendar.list_business_times(DEADLINE_HOURS[:1]), submissions)
+    settled = find_next_time(calendar.list_business_times(SETTLEMENT_HOURS[:1]), due)
+    credits = {
+        "initiation": debits,
+        "submission": submissions,
+        "settlement": defer_posting(bank, settled + random.uniform(1, 90) * MINUTE),
+    }[conventions.collection_credit_time]
+    return np.where(is_collection, credits, postings), np.where(is_collection, due, submissions)
 
 
 def draw_credit_times(random, calendar, bank, rails, submissions):
