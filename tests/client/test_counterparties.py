@@ -1,61 +1,105 @@
-"""A failing mailbox neither stops nor delays a bank's rounds."""
+"""A failing mailbox neither stops nor delays a bank's rounds, and a slow one loses no evidence."""
 
 import asyncio
+from contextlib import asynccontextmanager
 from types import SimpleNamespace
 
 import pytest
 
 from benchmarks.matching.network import create_bank_key
 from fedspectra.client import counterparties
+from fedspectra.graph.transfers import TransferPart
 from fedspectra.pki.authority import Authority
 from fedspectra.protocol.errors import UnavailableError
-from fedspectra.protocol.evidence import Evidence
-from fedspectra.protocol.mailbox import Item
+from fedspectra.protocol.evidence import Evidence, Interval
+from fedspectra.protocol.mailbox import UNREACHABLE_NOTE, Item, MailboxCursor, MailboxReply
 from fedspectra.protocol.wire import RejectedError
 from fedspectra.reconciliation.daily_scorer import DailyMemory
 from fedspectra.reconciliation.reconciler import Findings
 from fedspectra.reconciliation.session import Round
 from tests.support.coordinator.cluster import create_update
 
-EVIDENCE = {"matching": Evidence()}
+EVIDENCE = {"matching": Evidence(intervals=(Interval(token="1", snapshot=1),))}
+REPLY = MailboxReply(cursor=MailboxCursor("mailbox"))
 
 
-@pytest.mark.parametrize(
-    ("error", "expected"),
-    [
-        (None, {}),
-        (UnavailableError("no replica answers"), EVIDENCE),
-        (RejectedError("not_found", "there is no endpoint"), EVIDENCE),
-    ],
-    ids=["hung", "unavailable", "unknown_endpoint"],
-)
-async def test_update_is_returned_although_the_mailbox_fails(
-    tmp_path, monkeypatch, error, expected
-):
-    async def post_to_mailbox(request):
-        if error is None:
-            await asyncio.Event().wait()
-        raise error
-
+@asynccontextmanager
+async def run_worker(directory, monkeypatch, post_to_mailbox):
     async def run_step(name, function):
         return function()
 
     session = SimpleNamespace(
-        exchange_items=lambda *_: ([Item("b", b"rows")], Findings(EVIDENCE)),
+        exchange_items=lambda pinned, replies, is_final: (
+            [Item("b", b"rows")],
+            Findings(EVIDENCE) if is_final else None,
+        ),
         reconciler=SimpleNamespace(memory=DailyMemory()),
         matching=None,
     )
     key = create_bank_key(Authority.create(), "a")
     monkeypatch.setattr(counterparties, "BankKey", lambda *directories: key)
     monkeypatch.setattr(counterparties, "PeerSession", lambda *_: session)
-    config = SimpleNamespace(kit_directory=tmp_path, state_directory=tmp_path, matching=True)
+    config = SimpleNamespace(kit_directory=directory, state_directory=directory, matching=True)
     worker = counterparties.CounterpartyWorker(config, SimpleNamespace(run_step=run_step))
     participant = SimpleNamespace(client_id="a", post_to_mailbox=post_to_mailbox)
     async with asyncio.TaskGroup() as tasks:
         task = tasks.create_task(worker.run(participant))
-        for version in ("graph-1", "graph-2", "graph-3"):
-            worker.start_round(Round(SimpleNamespace(version=version), None, 0.0, None))
-            update = create_update(graph_version=version)
-            update = await worker.add_evidence(update, None if error else 0.01)
-            assert update.report.evidence == expected
+        yield worker
         task.cancel()
+
+
+async def run_round(worker, part_count, timeout):
+    """Return the evidence of an update whose graph has `part_count` parts."""
+    parts = tuple(TransferPart(str(i), str(i), i, i + 1) for i in range(part_count))
+    worker.start_round(Round(SimpleNamespace(transfer_parts=parts), None, 0.0, None))
+    update = create_update(graph_version=f"graph-{part_count}")
+    return (await worker.add_evidence(update, timeout)).report.evidence
+
+
+@pytest.mark.parametrize(
+    ("error", "expected", "cause"),
+    [
+        (None, {}, "does not finish"),
+        (UnavailableError("no replica answers"), EVIDENCE, "no replica answers"),
+        (RejectedError("not_found", "there is no endpoint"), EVIDENCE, "no endpoint"),
+        (MailboxReply(cursor=MailboxCursor(), note=UNREACHABLE_NOTE), EVIDENCE, "does not answer"),
+    ],
+    ids=["hung", "unavailable", "unknown_endpoint", "not_forwarded"],
+)
+async def test_update_is_returned_and_the_problem_reported_if_the_mailbox_fails(
+    tmp_path, monkeypatch, error, expected, cause
+):
+    is_recovered = asyncio.Event()
+
+    async def post_to_mailbox(request):
+        if error is None or is_recovered.is_set():
+            await is_recovered.wait()
+            return REPLY
+        if isinstance(error, MailboxReply):
+            return error
+        raise error
+
+    monkeypatch.setattr(counterparties, "_EXCHANGE_TIMEOUT", 0)
+    async with run_worker(tmp_path, monkeypatch, post_to_mailbox) as worker:
+        for part_count in range(1, 5):
+            assert worker.problem is None
+            assert await run_round(worker, part_count, None if error else 0.01) == expected
+        assert cause in worker.problem
+        is_recovered.set()
+        await run_round(worker, 5, None)
+        assert worker.problem is None
+
+
+async def test_evidence_of_a_slow_exchange_goes_with_the_next_update(tmp_path, monkeypatch):
+    is_answering = asyncio.Event()
+
+    async def post_to_mailbox(request):
+        await is_answering.wait()
+        return REPLY
+
+    async with run_worker(tmp_path, monkeypatch, post_to_mailbox) as worker:
+        assert await run_round(worker, 1, 0.01) == {}
+        is_answering.set()
+        await worker.wait_for_exchange()
+        is_answering.clear()
+        assert await run_round(worker, 2, 0.01) == EVIDENCE

@@ -1,6 +1,7 @@
 import asyncio
 
 import msgspec
+import pytest
 
 from fedspectra.coordinator import mailbox as mailbox_module
 from fedspectra.coordinator.mailbox import EXPIRY_SECONDS, Mailbox
@@ -74,6 +75,29 @@ def test_members_are_listed_again_only_when_their_codes_change():
     banks.send_request("b")
     banks.send_request("c")
     assert banks.send_request("a", cursor=reply.cursor).members == {"c": ("8307", "C")}
+
+
+@pytest.mark.parametrize(
+    ("enrollment", "expected_codes"),
+    [(Enrollment(1, "", revoked=True), ()), (Enrollment(1, ""), ("C",))],
+    ids=["revoked", "enrolled_again_while_offline"],
+)
+def test_reused_code_leaves_its_former_owner_in_the_same_reply(enrollment, expected_codes):
+    banks = Banks()
+    banks.enrollments["c"] = Enrollment(1, "", bank_codes=("8307",))
+    cursor = banks.send_request("c").cursor
+    banks.enrollments |= {"c": enrollment, "d": Enrollment(1, "", bank_codes=("8307",))}
+    banks.send_request("d")
+    members = banks.send_request("a", cursor=cursor).members
+    assert members == {"c": expected_codes, "d": ("8307", "D")}
+
+
+def test_items_of_a_revoked_key_are_not_delivered_after_readmission():
+    banks = Banks()
+    banks.send_request("b", Item("a", b"old key"))
+    banks.enrollments["b"] = Enrollment(1, "new key")
+    banks.send_request("b", Item("a", b"new key"))
+    assert banks.send_request("a").items == [Item("b", b"new key")]
 
 
 def test_quota_capacity_and_expiry_bound_the_memory(monkeypatch):

@@ -131,5 +131,5 @@ class SyntheticWorker(CounterpartyWorker):
 
     def start_step(self, update: Update, base: ModelVersion, step: int) -> None:
         """Start the round of `update`."""
-        graph = SimpleNamespace(version=update.graph_version, snapshot=update.report.snapshot)
+        graph = SimpleNamespace(snapshot=update.report.snapshot, transfer_parts=())
         self.start_round(Round(graph, SimpleNamespace(), step, base.entry))

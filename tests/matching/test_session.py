@@ -9,8 +9,7 @@ from benchmarks.matching.network import START_TIME, create_bank_key
 from benchmarks.matching.replay import SnapshotSeries
 from fedspectra.coordinator.mailbox import Mailbox
 from fedspectra.detection.incidents import accept_open_incident
-from fedspectra.graph.transfers import TransferPart
-from fedspectra.matching.session import _find_new_rows
+from fedspectra.graph.transfers import TransferPart, find_appended_start
 from fedspectra.pki.keys import create_private_key
 from fedspectra.protocol.mailbox import Item
 from tests.support.matching import (
@@ -244,7 +243,7 @@ def test_new_rows_are_found_only_after_appends_and_expiries(names, expected):
         )
         for each in ("abc", names)
     )
-    assert _find_new_rows(earlier, parts) == expected
+    assert find_appended_start(earlier, parts) == expected
 
 
 def test_full_exports_send_no_history():

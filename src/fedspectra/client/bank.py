@@ -55,6 +55,8 @@ logger = logging.getLogger(__name__)
 
 INGEST_SHARE_OF_DEADLINE = 0.25
 """A round waits this share of its deadline for an ingest, then trains on the previous graph."""
+EVIDENCE_TIMEOUT = 1.0
+"""Seconds that a trained update waits for the comparisons. Later evidence goes with the next."""
 _RETRY_DELAY_FACTOR = 4
 _MAX_RETRY_DELAY = 60.0
 _MAX_COMPACTION_INTERVAL = 600.0
@@ -74,8 +76,6 @@ class Client:
 
     poll_interval: float | None = 5.0
     """Seconds between two checks of the input files. None checks them only once per round."""
-    matching_timeout: float | None = 1.0
-    """Seconds that a trained update waits for each comparison of its rows. None is no limit."""
 
     def __init__(self, config: ClientConfig, *, is_standby: bool = False) -> None:
         """A standby sends updates only while the bank's other client sends none."""
@@ -238,13 +238,23 @@ class Client:
             set_aside_tables=tuple(sorted(self.health.refusals)),
             holds_version=self.health.hold is not None,
         )
-        update = replace(update, report=report)
-        update = await self._counterparties.add_evidence(update, self.matching_timeout)
-        update = await self._source_totals.add_evidence(update, self.matching_timeout)
+        update = await self._add_evidence(replace(update, report=report))
         self._steps.start_step("compaction", self.graphs.compact_store)
         report = self.graphs.remove_inherited_window(update.report)
         report = self._snapshot_names.export_report(report, pinned.graph, self._entry)
         return replace(update, report=report)
+
+    async def _add_evidence(self, update: Update) -> Update:
+        """Return `update` with the comparisons' evidence, and report one that keeps failing."""
+        deadline = time.monotonic() + EVIDENCE_TIMEOUT
+        for worker in (self._counterparties, self._source_totals):
+            update = await worker.add_evidence(update, max(deadline - time.monotonic(), 0))
+        if (problem := self._counterparties.problem) is None:
+            self.health.step_errors.pop("comparison", None)
+        elif self.health.step_errors.get("comparison") != problem:
+            self.health.step_errors["comparison"] = problem
+            logger.error("%s: %s", self.client_id, problem)
+        return update
 
     def _import_version(self, model_version: ModelVersion) -> ModelVersion:
         """Return `model_version` with this client's names for the snapshots in its entry."""

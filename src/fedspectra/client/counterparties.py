@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import time
 from collections import deque
 from contextlib import suppress
 from dataclasses import replace
@@ -13,15 +14,17 @@ import msgspec
 
 from fedspectra.client.config import ClientConfig
 from fedspectra.client.disagreements import encrypt_disagreements
+from fedspectra.client.evidence_queue import EvidenceQueue
 from fedspectra.client.participant import Participant
 from fedspectra.client.steps import StepRunner
-from fedspectra.graph.transfers import RowsInParts
+from fedspectra.graph.transfers import RowsInParts, TransferPart
 from fedspectra.matching.keys import BankKey
 from fedspectra.matching.parameters import PARAMETERS
 from fedspectra.protocol.disagreement import Disagreement
-from fedspectra.protocol.errors import FedspectraError
+from fedspectra.protocol.errors import FedspectraError, UnavailableError
 from fedspectra.protocol.mailbox import (
     MAX_BATCH_BYTES,
+    UNREACHABLE_NOTE,
     Item,
     MailboxCursor,
     MailboxReply,
@@ -29,19 +32,23 @@ from fedspectra.protocol.mailbox import (
 )
 from fedspectra.protocol.update import Update
 from fedspectra.reconciliation.daily_scorer import DailyMemory
-from fedspectra.reconciliation.reconciler import Findings
 from fedspectra.reconciliation.session import PeerSession, Round
 from fedspectra.system.files import write_atomically
 
 logger = logging.getLogger(__name__)
 
 _MEMORY_FILE = "reconciliation.json"
+_MAX_FAILED_ROUND_COUNT = 3
+"""After so many rounds in a row without a complete exchange, the bank reports a problem."""
+_EXCHANGE_TIMEOUT = 120.0
+"""Seconds for which short rounds tolerate a running exchange, which may compile its kernels."""
 
 
 class CounterpartyWorker:
     """While a round trains, posts the bank's items. After that, compares those of the peers.
 
     The bank's connection is idle then. The comparison is the step "reconciliation" of `steps`.
+    Its evidence waits in `queue`, so that of a slow exchange goes with the next update.
     """
 
     def __init__(self, config: ClientConfig, steps: StepRunner) -> None:
@@ -49,9 +56,16 @@ class CounterpartyWorker:
         self._rounds: asyncio.Queue[tuple[Round, asyncio.Event]] = asyncio.Queue()
         self._is_trained = asyncio.Event()
         self._replies: list[MailboxReply] = []
-        self._cursor, self._has_failed = MailboxCursor(), False
-        self._findings: dict[str, Findings] = {}
-        """By graph version: the result of the latest round, until an update takes it."""
+        self._cursor = MailboxCursor()
+        self.queue = EvidenceQueue()
+        self._parts: tuple[TransferPart, ...] = ()
+        """Those of the latest round."""
+        self._mailbox_error: str | None = None
+        """Why the latest request has failed."""
+        self._incomplete_round_count = 0
+        """The rounds that have started since the last one with a complete exchange."""
+        self._completed_at = time.monotonic()
+        self._counterparty_counts: tuple[int, int] | None = None
         self.disagreements: tuple[Disagreement, ...] = ()
         self.extra_rows: RowsInParts | None = None
         """See `MatchingSession.extra_rows`."""
@@ -76,24 +90,39 @@ class CounterpartyWorker:
             self._rounds.task_done()
         self._is_trained.set()  # An earlier round may have ended without an update.
         self._is_trained = asyncio.Event()
+        self._parts = pinned.graph.transfer_parts
+        self.queue.observe_entry(pinned.entry)
         if pinned.timeline or self._config.matching:
+            self._incomplete_round_count += 1
             self._rounds.put_nowait((pinned, self._is_trained))
+        else:
+            self._incomplete_round_count, self._counterparty_counts = 0, None
 
-    async def add_evidence(self, update: Update, timeout: float | None) -> Update:
-        """Return `update` with the findings about its graph, if they are ready in `timeout` s."""
+    @property
+    def problem(self) -> str | None:
+        """Why the comparison gives no evidence, if it has not for several rounds."""
+        is_overdue = time.monotonic() - self._completed_at >= _EXCHANGE_TIMEOUT
+        cause = self._mailbox_error or (is_overdue and "the exchange does not finish")
+        if not cause or self._incomplete_round_count <= _MAX_FAILED_ROUND_COUNT:
+            return None
+        return f"no rows were compared with the counterparties in the last rounds: {cause}"
+
+    async def wait_for_exchange(self, timeout: float | None = None) -> None:
+        """Let the started rounds finish, and wait for that for at most `timeout` seconds."""
         self._is_trained.set()
         with suppress(TimeoutError):
             # Python 3.11's `wait_for` can swallow a cancellation, so the client would keep running.
             async with asyncio.timeout(timeout):
                 await self._rounds.join()
-        if (findings := self._findings.pop(update.graph_version, None)) is None:
-            return update
-        report = msgspec.structs.replace(
-            update.report,
-            evidence=update.report.evidence | findings.evidence,
-            counterparty_counts=findings.counterparty_counts,
+
+    async def add_evidence(self, update: Update, timeout: float | None) -> Update:
+        """Return the latest round's `update` with all evidence that is ready in `timeout` s."""
+        await self.wait_for_exchange(timeout)
+        update = self.queue.attach_evidence(update, self._parts)
+        counts = self._counterparty_counts
+        return replace(
+            update, report=msgspec.structs.replace(update.report, counterparty_counts=counts)
         )
-        return replace(update, report=report)
 
     async def run(self, participant: Participant) -> NoReturn:
         """Run each started round, and reach the mailbox through `participant`."""
@@ -120,12 +149,17 @@ class CounterpartyWorker:
                 await self._post_items(participant, items or [])
                 is_active = True
             await is_trained.wait()
+        if items is not None and self._mailbox_error is None:
+            self._incomplete_round_count, self._completed_at = 0, time.monotonic()
 
     def _exchange_items(self, pinned: Round, is_final: bool) -> list[Item]:
         replies, self._replies = self._replies, []
+        basis = self.queue.create_basis(pinned.graph.transfer_parts)
+        pinned = pinned._replace(entry=basis.entry)
         items, findings = self._session.exchange_items(pinned, replies, is_final)
         if findings:
-            self._findings = {pinned.graph.version: findings}
+            self.queue.add_evidence(findings.evidence, basis)
+            self._counterparty_counts = findings.counterparty_counts
             self.disagreements = findings.disagreements
             self.extra_rows = matching.extra_rows if (matching := self._session.matching) else None
         if (memory := self._session.reconciler.memory) != self._saved_memory:
@@ -150,12 +184,14 @@ class CounterpartyWorker:
             request = MailboxRequest(cursor=self._cursor, items=batch, note=note)
             try:
                 reply = await participant.post_to_mailbox(request)
+                if reply.note == UNREACHABLE_NOTE:
+                    raise UnavailableError("the replica that keeps the mailbox does not answer")
             except (FedspectraError, msgspec.DecodeError) as error:
-                if not self._has_failed:
+                if self._mailbox_error is None:
                     logger.warning("%s: the mailbox failed: %s", participant.client_id, error)
-                self._has_failed = True
+                self._mailbox_error = f"the mailbox failed: {error}"
                 return
-            self._cursor, has_more, self._has_failed = reply.cursor, reply.has_more, False
+            self._cursor, has_more, self._mailbox_error = reply.cursor, reply.has_more, None
             if note:
                 self._noted = reply.cursor.mailbox_id, disagreements
             self._replies.append(reply)

@@ -1,14 +1,13 @@
 """Compares the transfers with `input.control_totals`: in each round, and for `inspect`."""
 
-from dataclasses import replace
-
 import msgspec
 import numpy as np
 
+from fedspectra.client.evidence_queue import EvidenceQueue
 from fedspectra.client.steps import StepRunner
+from fedspectra.graph.transfers import TransferPart
 from fedspectra.graph.version import Graph
 from fedspectra.protocol.errors import InputError
-from fedspectra.protocol.evidence import Evidence
 from fedspectra.protocol.manifest import Contributor
 from fedspectra.protocol.update import Update
 from fedspectra.signature.source_totals.checker import SourceTotalsChecker
@@ -26,29 +25,36 @@ class SourceTotalsWorker:
     def __init__(self, allowed_lateness: float, steps: StepRunner) -> None:
         self._reader, self._checker = ControlTotalsReader(), SourceTotalsChecker(allowed_lateness)
         self._steps = steps
-        self._evidence: dict[str, Evidence] = {}
+        self.queue = EvidenceQueue()
+        self._parts: tuple[TransferPart, ...] = ()
+        """Those of the latest round."""
 
     def start_round(
         self, source: BankSource, graph: Graph, time: float, entry: Contributor | None
     ) -> None:
         """Start to compare `graph` with the totals of `source`, if it has any."""
-        evidence: dict[str, Evidence] = {}
-        self._evidence = evidence  # A step that outlasts its round fills a discarded dictionary.
+        self._parts = graph.transfer_parts
+        self.queue.observe_entry(entry)
         if (location := source.control_totals) is None:
             return
 
         def compare_graph() -> None:
             _require_timestamps(graph)
             totals = self._reader.read_totals(location, source)
-            evidence.update(self._checker.create_evidence(graph, totals, time, entry))
+            basis = self.queue.create_basis(graph.transfer_parts)
+            evidence = self._checker.create_evidence(graph, totals, time, basis.entry)
+            self.queue.add_evidence(evidence, basis)
 
         self._steps.start_step(_STEP, compare_graph)
 
-    async def add_evidence(self, update: Update, timeout: float | None) -> Update:
-        """Return `update` with the round's evidence, if that is ready in `timeout` seconds."""
+    async def wait_for_comparison(self, timeout: float | None = None) -> None:
+        """Wait for the running comparison, for at most `timeout` seconds."""
         await self._steps.wait_for_step(_STEP, timeout)
-        evidence = update.report.evidence | self._evidence
-        return replace(update, report=msgspec.structs.replace(update.report, evidence=evidence))
+
+    async def add_evidence(self, update: Update, timeout: float | None) -> Update:
+        """Return the latest round's `update` with all evidence that is ready in `timeout` s."""
+        await self.wait_for_comparison(timeout)
+        return self.queue.attach_evidence(update, self._parts)
 
 
 class PeriodDifference(msgspec.Struct, frozen=True):

@@ -35,7 +35,7 @@ MEMBER_CHUNK_LENGTH = 256
 class _Member:
     """A bank that has sent a request."""
 
-    __slots__ = ("codes", "enrollment", "items", "sent_bytes", "serials")
+    __slots__ = ("codes", "enrollment", "first_serial", "items", "sent_bytes", "serials")
 
     def __init__(self) -> None:
         self.enrollment: Enrollment | None = None
@@ -44,6 +44,8 @@ class _Member:
         """Those that wait for this bank, oldest first. The `bank` of each is its sender."""
         self.serials: list[int] = []
         self.sent_bytes = 0
+        self.first_serial = 0
+        """The items that it has sent before this one belong to a revoked or replaced key."""
 
 
 class Mailbox:
@@ -59,6 +61,8 @@ class Mailbox:
         self._member_log: list[ClientId] = []
         self._member_chunks: list[bytes] = []
         self._notes: dict[ClientId, bytes] = {}
+        self._listed_codes: set[str] = set()
+        self._next_refresh_time = -math.inf
 
     def handle_request(
         self,
@@ -79,8 +83,15 @@ class Mailbox:
         if request.note is not None:
             self._notes[bank] = request.note
         member = self._members.get(bank)
-        if member is None or member.enrollment is not enrollment:
-            member = self._register_member(bank, enrollment)
+        is_changed = member is None or member.enrollment is not enrollment
+        # A code that passes to this bank must leave its former owner in the same reply.
+        if now >= self._next_refresh_time or (
+            is_changed and self._listed_codes & enrollment.list_codes(bank)
+        ):
+            self._next_refresh_time = now + _EXPIRY_STEP
+            for name in self._members.keys() & enrollments.keys():
+                self._register_member(name, enrollments[name])
+        member = self._register_member(bank, enrollment)
         cursor = request.cursor if request.cursor.mailbox_id == self._id else MailboxCursor()
         while self._expiries and self._expiries[0][0] <= now:
             last_serial = self._expiries.popleft()[1]
@@ -91,11 +102,12 @@ class Mailbox:
             self._add_items(bank, request.items, enrollments, now)
 
         items, byte_count, visited_count = [], 0, 0
-        for item in member.items:
+        for item, serial in zip(member.items, member.serials, strict=True):
             if byte_count >= MAX_BATCH_BYTES:
                 break
             visited_count += 1
-            if (sender := enrollments.get(item.bank)) and not sender.revoked:
+            sender = enrollments.get(item.bank)
+            if sender and serial >= self._register_member(item.bank, sender).first_serial:
                 items.append(item)
                 byte_count += len(item.content) + ITEM_OVERHEAD_BYTES
         last_serial = member.serials[visited_count - 1] if visited_count else cursor.item_serial
@@ -109,9 +121,18 @@ class Mailbox:
         )
 
     def _register_member(self, bank: ClientId, enrollment: Enrollment) -> _Member:
-        member = self._members.setdefault(bank, _Member())
-        member.enrollment, codes = enrollment, tuple(sorted(enrollment.list_codes(bank)))
+        """Return the member `bank` with its present `enrollment`. A revoked one has no codes."""
+        if (member := self._members.get(bank)) is None:
+            member = self._members[bank] = _Member()
+        if (former := member.enrollment) is enrollment:
+            return member
+        if enrollment.revoked or (former and former.key_digest != enrollment.key_digest):
+            member.first_serial = self._serial + 1
+        member.enrollment = enrollment
+        codes = () if enrollment.revoked else tuple(sorted(enrollment.list_codes(bank)))
         if member.codes != codes:
+            self._listed_codes -= {*member.codes}
+            self._listed_codes |= {*codes}
             member.codes = codes
             self._member_log.append(bank)
             if not len(self._member_log) % MEMBER_CHUNK_LENGTH:

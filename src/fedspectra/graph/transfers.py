@@ -29,6 +29,24 @@ class TransferPart(NamedTuple):
     stop: int
 
 
+def find_appended_start(
+    earlier: tuple[TransferPart, ...], parts: tuple[TransferPart, ...]
+) -> int | None:
+    """Return the first new row of `parts`, if only appends and expiries lead from `earlier`.
+
+    A part without rows may come and go.
+    """
+    earlier = tuple(each for each in earlier if each.stop > each.start)
+    parts = tuple(each for each in parts if each.stop > each.start)
+    if earlier and parts[: len(earlier)] == earlier:
+        return earlier[-1].stop
+    old_ids, ids = ([(each.name, each.digest) for each in side] for side in (earlier, parts))
+    if not ids or ids[0] not in old_ids:
+        return None
+    kept_ids = old_ids[old_ids.index(ids[0]) :]
+    return parts[len(kept_ids) - 1].stop if ids[: len(kept_ids)] == kept_ids else None
+
+
 class RowsInParts(NamedTuple):
     """Ascending `rows` of a snapshot that has `parts`."""
 

@@ -22,6 +22,9 @@ class Peer:
     index: int
     name: str
     codes: tuple[str, ...]
+    """Empty once the bank is revoked."""
+    mailbox_id: str = ""
+    """The mailbox that has last listed `codes`."""
     key: PairKey | None = None
     channel: Channel | None = None
     renewal_slot: int | None = None
@@ -55,18 +58,37 @@ class PeerDirectory:
         """Return the peer `name`, which `add_members` has recorded."""
         return self._peers_by_name[name]
 
-    def add_members(self, members: Mapping[str, tuple[str, ...]]) -> None:
-        """Record the bank codes of `members`."""
-        for name, codes in members.items():
-            peer = self._peers_by_name.get(name)
+    def add_members(self, members: Mapping[str, tuple[str, ...]], mailbox_id: str) -> list[str]:
+        """Record the bank codes of `members`, and return the peers that have lost a code.
+
+        A new mailbox does not list a bank that has left, so its members take their codes from those
+        that only an earlier mailbox has listed.
+        """
+        if not members:
+            return []
+        listed_codes = {code for codes in members.values() for code in codes}
+        changes = {
+            peer.name: tuple(code for code in peer.codes if code not in listed_codes)
+            for peer in self.peers
+            if peer.mailbox_id != mailbox_id and not listed_codes.isdisjoint(peer.codes)
+        }
+        reduced_names = []
+        for name, codes in {**changes, **members}.items():
             if name == self._key.name:
                 self._own_codes, self._code_peers = codes, None
-            elif peer is None or peer.codes != codes:
-                if peer is None:
-                    peer = self._peers_by_name[name] = Peer(len(self.peers), name, codes)
-                    self.peers.append(peer)
+                continue
+            if (peer := self._peers_by_name.get(name)) is None:
+                peer = self._peers_by_name[name] = Peer(len(self.peers), name, ())
+                self.peers.append(peer)
+            if name in members:
+                peer.mailbox_id = mailbox_id
+            if peer.codes != codes:
+                reduced_names += [name] * bool({*peer.codes} - {*codes})
                 peer.codes, peer.channel, self._code_peers = codes, None, None
                 self.member_serial += 1
+                if not codes:
+                    self._remove_key(peer)
+        return reduced_names
 
     def map_codes(self, bank_codes: Sequence[str]) -> Indices:
         """Return the peer of each of `bank_codes`, or `NO_PEER` unless it alone has that code."""
@@ -83,7 +105,7 @@ class PeerDirectory:
 
         Raise ValueError if it is invalid, and OSError if its key cannot be pinned.
         """
-        if (peer := self._peers_by_name.get(item.bank)) is None:
+        if (peer := self._peers_by_name.get(item.bank)) is None or not peer.codes:
             return None
         item_type, content = item.content[:1], item.content[1:]
         # Unless the item is valid, the peer's key is unknown or may have been replaced.
@@ -116,6 +138,13 @@ class PeerDirectory:
                 peer.key_request_round = self._round_count + peer.key_retry_rounds
                 peer.key_retry_rounds = min(2 * peer.key_retry_rounds, MAX_RETRY_ROUNDS)
         return items
+
+    def _remove_key(self, peer: Peer) -> None:
+        if peer.key is not None:
+            self.keyed_peers.remove(peer)
+        peer.key = None
+        self._awaited_peers.pop(peer.index, None)
+        self._requesting_peers.pop(peer.index, None)
 
     def _set_key(self, peer: Peer, key: PairKey) -> None:
         if peer.key is None:

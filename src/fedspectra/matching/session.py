@@ -10,7 +10,7 @@ from fedspectra.detection.matching_statistics import (
     UNMATCHED_ROWS,
     UNRECORDED_ROWS,
 )
-from fedspectra.graph.transfers import RowsInParts, TransferPart
+from fedspectra.graph.transfers import RowsInParts, TransferPart, find_appended_start
 from fedspectra.graph.version import Graph
 from fedspectra.matching.envelopes import Envelope
 from fedspectra.matching.exchange import Exchange
@@ -73,7 +73,7 @@ class MatchingSession:
         """
         incidents, slot = entry.incidents if entry else (), int(time // SLOT_SECONDS)
         earlier_parts, self._parts = self._parts, graph.transfer_parts
-        start = _find_new_rows(earlier_parts, self._parts)
+        start = find_appended_start(earlier_parts, self._parts)
         key_kinds = list_key_kinds(graph)
         conditions = key_kinds, [each.opened_version for each in incidents if each.is_accepted][-1:]
         # An error below leaves no exchange, so that the next round starts from the history.
@@ -180,21 +180,3 @@ def _get_open_rates(incidents: Sequence[Incident]) -> dict[int, float]:
         for holder, name in _STATISTIC_NAMES.items()
         if incident.is_open and name in incident.evidence
     }
-
-
-def _find_new_rows(
-    earlier: tuple[TransferPart, ...], parts: tuple[TransferPart, ...]
-) -> int | None:
-    """Return the first new row of `parts`, if only appends and expiries lead from `earlier`.
-
-    A part without rows may come and go.
-    """
-    earlier = tuple(each for each in earlier if each.stop > each.start)
-    parts = tuple(each for each in parts if each.stop > each.start)
-    if earlier and parts[: len(earlier)] == earlier:
-        return earlier[-1].stop
-    old_ids, ids = ([(each.name, each.digest) for each in side] for side in (earlier, parts))
-    if not ids or ids[0] not in old_ids:
-        return None
-    kept_ids = old_ids[old_ids.index(ids[0]) :]
-    return parts[len(kept_ids) - 1].stop if ids[: len(kept_ids)] == kept_ids else None

@@ -15,6 +15,8 @@ MAX_ITEM_BYTES = 2 << 20
 ITEM_OVERHEAD_BYTES = 256
 """What an item counts for in limits and quotas besides its content."""
 MAX_NOTE_BYTES = 64 << 10
+UNREACHABLE_NOTE = b""
+"""The `note` of a reply whose request did not reach the mailbox. Release 0.4 ignores it."""
 MAX_MAILBOX_REQUEST_BYTES = MAX_BATCH_BYTES + 2 * MAX_ITEM_BYTES
 
 
@@ -54,7 +56,8 @@ class MailboxReply(Message, frozen=True, kw_only=True, omit_defaults=True):
     cursor: MailboxCursor
     items: list[Item] = []
     members: dict[ClientId, tuple[str, ...]] = {}
-    """The normalized bank codes of the banks that have joined, or whose codes have changed."""
+    """The normalized bank codes of the banks that have joined, or whose codes have changed. A
+    revoked bank has none."""
     member_chunks: list[bytes] = []
     """Earlier `members`, each chunk as MessagePack under Zstandard."""
     has_more: bool = False

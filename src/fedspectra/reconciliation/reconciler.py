@@ -126,6 +126,11 @@ class Reconciler:
             link.set_period(self._subscription[1])
         link.accept_envelope(envelope)
 
+    def remove_link(self, name: str) -> None:
+        """Discard the counts of the counterparty `name`, because a code no longer names it."""
+        self._links.pop(name, None)
+        self._references.pop(name, None)
+
     def create_envelopes(
         self, reachable_names: Container[str], is_final: bool
     ) -> dict[str, CountEnvelope]:

@@ -118,14 +118,16 @@ class PeerSession:
         """Return the valid bundles of `replies`, with their senders. Any other counts as lost."""
         received = []
         for reply in replies:
-            self._directory.add_members(reply.decode_members())
+            members, mailbox_id = reply.decode_members(), reply.cursor.mailbox_id
+            for name in self._directory.add_members(members, mailbox_id):
+                self.reconciler.remove_link(name)
             for item in reply.items:
                 try:
                     if opened := self._directory.open_item(item):
                         received.append((opened[0], _decoder.decode(opened[1])))
                 except (ValueError, OSError) as error:
                     logger.warning("%s: ignoring an item from %s: %s", self._name, item.bank, error)
-        return received
+        return [(peer, bundle) for peer, bundle in received if peer.key]
 
     def _count_rows(self, pinned: Round) -> Counts | None:
         if pinned.timeline is None:

@@ -12,6 +12,7 @@ from fedspectra.protocol.mailbox import (
     MAILBOX_PATH,
     MAX_BATCH_BYTES,
     MAX_MAILBOX_REQUEST_BYTES,
+    UNREACHABLE_NOTE,
     MailboxReply,
     MailboxRequest,
 )
@@ -32,7 +33,8 @@ async def post_items(context: ApiContext, request: Request) -> Response:
         return Response([_apply_request(context, bank, message)])
     reply = await replica.mailbox_forwarder.forward_request(host, bank, body)
     # Without one, the items count as lost. An error would move the bank's rounds too.
-    return Response([reply or msgspec.msgpack.encode(MailboxReply(cursor=message.cursor))])
+    failure = MailboxReply(cursor=message.cursor, note=UNREACHABLE_NOTE)
+    return Response([reply or msgspec.msgpack.encode(failure)])
 
 
 @ROUTES.add_route("POST", PEER_MAILBOX_PATH, "replica")

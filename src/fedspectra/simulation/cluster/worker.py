@@ -50,7 +50,6 @@ class SimulatedClient(Client):
     """The production client, fed with a dataset's snapshots in order."""
 
     poll_interval = None
-    matching_timeout = None
 
     def __init__(self, plan: BankPlan) -> None:
         source = plan.feed.create_source(0)
@@ -74,7 +73,10 @@ class SimulatedClient(Client):
     def select_source(self, model_version: ModelVersion) -> BankSource | None:
         """Return the next snapshot that is due. A full window waits until the last one counted."""
         count, feed = self._count_snapshots(), self._plan.feed
-        if not feed.is_stream and count > (self._entry.snapshot if self._entry else 0):
+        is_counted = count <= (self._entry.snapshot if self._entry else 0) and not any(
+            each.queue.has_unsent_evidence for each in (self._counterparties, self._source_totals)
+        )
+        if not (feed.is_stream or is_counted):
             return None
         self._delivered_index = min(self._find_due_index(model_version), count)
         return feed.create_source(self._delivered_index)
@@ -85,6 +87,9 @@ class SimulatedClient(Client):
 
     async def produce_update(self, model_version: ModelVersion) -> Update:
         """Train, then sleep for the rest of a straggler's time."""
+        # The clock skips the 5 minutes between two rounds, in which a late comparison finishes.
+        await self._counterparties.wait_for_exchange()
+        await self._source_totals.wait_for_comparison()
         # Part files keep arriving during the rounds that a bank misses.
         while self._plan.feed.is_stream and self._count_snapshots() < self._find_due_index(
             model_version
