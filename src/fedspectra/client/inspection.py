@@ -146,7 +146,9 @@ def detach_spools(source: BankSource) -> BankSource:
 def _detach_spool(location: object) -> object:
     if isinstance(location, tuple):
         return tuple(map(_detach_spool, location))
-    return replace(location, spool_directory=None) if isinstance(location, Url) else location
+    if isinstance(location, Url) and location.spool_directory:
+        return replace(location, spool_directory=None, copied_directory=location.spool_directory)
+    return location
 
 
 def _check_deletion_columns(source: BankSource, listings: list[Listing]) -> None:

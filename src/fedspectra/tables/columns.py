@@ -44,6 +44,11 @@ class Header:
         for name in names:
             self._matches.setdefault(normalize_name(name), []).append(name)
 
+    def list_spellings(self, name: str) -> list[str]:
+        """Return the column that is exactly `name`, or else all that are a spelling of it."""
+        matches = self._matches.get(normalize_name(name), [])
+        return [name] if name in matches else matches
+
     def find_column(self, name: str) -> str | None:
         """Return the header's spelling of `name`, or None."""
         matches = self._matches.get(normalize_name(name), [])

@@ -44,8 +44,9 @@ def open_decompressed(part: Part) -> pa.NativeFile:
 
 
 def has_content(part: Part) -> bool:
-    """Return False if `part` has 0 bytes, or decompresses to 0 bytes."""
+    """Return False if `part`, once decompressed, is empty or has only white space."""
     if 0 < part.size <= _MAX_EMPTY_FILE_BYTES:
         with suppress(InputError, *READ_ERRORS), open_decompressed(part) as stream:
-            return bool(stream.read(1))
+            content = stream.read(_MAX_EMPTY_FILE_BYTES)
+            return bool(content.strip() or stream.read(1))
     return part.size != 0

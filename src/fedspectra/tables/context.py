@@ -30,6 +30,10 @@ class AmbiguityError(InputError):
     """A part's values allow several readings, and a later part of its table can decide."""
 
 
+class LayoutError(InputError):
+    """The rows together are not the expected kind of table, and no single row is at fault."""
+
+
 class TableProbe:
     """What the rest of a table says about a batch. This base class is a table of one batch."""
 
@@ -74,13 +78,17 @@ class FileContext:
     separator: str | None = None
     """The field separator of a CSV file."""
     table: TableProbe = field(default_factory=TableProbe)
+    has_records: bool = False
+    """Whether the rows are JSON objects."""
     row_offset: int = 0
     """Number of data rows before the current batch."""
     record_offset: int = 0
     """The same for a CSV file's records, which include the header and rows of empty cells."""
     row_indices: pl.Series | None = None
-    """If the batch's deleted rows were removed, the index that each remaining row had in it."""
+    """If rows were removed from the batch, the index that each remaining row had in it."""
     formats: Formats = field(default_factory=dict)
+    rejected_rows: pl.Series | None = None
+    """After an error of `reject_values`, the indices of all rows that it is about in the batch."""
     exact_ids: Mapping[str, pl.Series] = field(default_factory=dict)
     """By role, the last batch's ids before loose matching. It is empty under other matching."""
 
@@ -123,7 +131,8 @@ class FileContext:
         indices = is_invalid.arg_true()
         value = values[indices[0]]
         text = "" if value is None else str(value)[:_QUOTED_VALUE_LIMIT]
-        row = indices[0] if self.row_indices is None else self.row_indices[indices[0]]
+        self.rejected_rows = indices if self.row_indices is None else self.row_indices[indices]
+        row = self.rejected_rows[0]
         others = f" (and {len(indices) - 1} more)" if len(indices) > 1 else ""
         raise error_type(
             f'{self.origin}: column "{values.name}", data row {self.row_offset + row + 1}'

@@ -1,6 +1,7 @@
 """Converts a batch of a file's columns to a canonical frame."""
 
 from collections.abc import Sequence
+from shlex import quote
 
 import polars as pl
 
@@ -37,6 +38,7 @@ from fedspectra.tables.source import (
     WRITTEN_ID_COLUMNS,
     TableOptions,
 )
+from fedspectra.tables.text import NON_SCALAR_PREFIX
 from fedspectra.tables.timestamps import convert_timestamps, reject_copied_ids
 from fedspectra.tables.total_rows import (
     has_caption,
@@ -89,6 +91,8 @@ class Converter:
             if (check := find_marker_check(name))
         }
         self._deletions = DeletionMarkers(header, self.roles, options)
+        declared_markers = filter(None, map(header.find_column, options.deletions))
+        self._value_columns = [*role_columns, *self.number_columns, *declared_markers]
         columns = [*role_columns, *self.number_columns, *self._marker_checks]
         columns += self._deletions.columns
         self.columns = list(dict.fromkeys(columns))
@@ -102,14 +106,17 @@ class Converter:
         context.set_format("columns", ", ".join(roles))
         reject_trailer_row(batch, self.roles, context)
         batch = self._decode_binary_columns(batch, context)
+        if context.has_records:
+            self._reject_non_scalars(batch, context)
         is_deleted = self._deletions.find_deleted_rows(batch, context)
         if is_deleted is None:
             return self._convert_rows(batch, context)
         if self._keeps_deletions:
             return self._convert_rows(batch, context).with_columns(is_deleted.alias(DELETED_COLUMN))
-        context.row_indices = (~is_deleted).arg_true()
+        indices, kept = context.row_indices, (~is_deleted).arg_true()
+        context.row_indices = kept if indices is None else indices[kept]
         rows = self._convert_rows(batch.filter(~is_deleted), context)
-        context.row_indices = None
+        context.row_indices = indices
         return rows
 
     def _convert_rows(self, batch: pl.DataFrame, context: FileContext) -> pl.DataFrame:
@@ -132,6 +139,18 @@ class Converter:
         """Return whether one of the `last_rows` of `batch` has an id such as "Total"."""
         rows = batch[[row for row in last_rows if row >= 0]]
         return any(has_caption(rows[self.roles[role]]) for role in self.roles.keys() & _ID_ROLES)
+
+    def _reject_non_scalars(self, batch: pl.DataFrame, context: FileContext) -> None:
+        """Refuse the JSON objects and arrays in the columns whose values are read."""
+        for name in self._value_columns:
+            if (values := batch[name]).dtype == pl.String and (
+                is_nested := values.str.starts_with(NON_SCALAR_PREFIX)
+            ).any():
+                problem = "is not a single value. Write one number or string for the key"
+                if name not in self.roles.values():
+                    problem += f", or pass --ignore {quote(name)}"
+                text = values.str.strip_prefix(NON_SCALAR_PREFIX)
+                context.reject_values(text, is_nested, f"{problem}.")
 
     def _decode_binary_columns(self, batch: pl.DataFrame, context: FileContext) -> pl.DataFrame:
         """Read binary columns other than ids as text, which Impala and Hive write unannotated."""

@@ -16,7 +16,7 @@ import polars as pl
 
 from fedspectra.protocol.errors import InputError
 from fedspectra.tables.columns import Header, normalize_name
-from fedspectra.tables.context import ASSUMED_PREFIX, FileContext
+from fedspectra.tables.context import ASSUMED_PREFIX, FileContext, LayoutError
 from fedspectra.tables.deletions import classify_marker_name, is_replication_name
 from fedspectra.tables.labels import BOOLEAN_VALUES
 from fedspectra.tables.marker_columns import find_marker_check
@@ -89,6 +89,12 @@ def select_feature_columns(
         and normalize_name(name) not in (*LABEL_ROLES, *markers)
         and not _ROW_INDEX_NAME.fullmatch(name)
     ]
+
+
+def list_feature_columns(options: TableOptions) -> list[str]:
+    """Return the names of the columns that the features of `options` are computed from."""
+    matches = ((name, _CATEGORY_BIT_NAME.fullmatch(name)) for name in options.features or ())
+    return [*dict.fromkeys(match[1] if match else name for name, match in matches)]
 
 
 def plan_features(
@@ -233,7 +239,7 @@ def _encode_categories(values: pl.Series, context: FileContext) -> pl.Series:
     text = values.cast(pl.String)
     categories = [category for category in text.unique().head(CATEGORY_LIMIT + 2) if category]
     if len(categories) > CATEGORY_LIMIT:
-        raise InputError(
+        raise LayoutError(
             f'{context.origin}: text column "{values.name}" has more than {CATEGORY_LIMIT} '
             f"distinct values, such as {categories[0][:60]!r}, so it is not a category. "
             f"Pass --ignore {quote(values.name)} to skip it."

@@ -5,6 +5,13 @@ from collections.abc import Iterable, Sequence
 from fedspectra.protocol.errors import InputError
 from fedspectra.tables.context import ASSUMED_PREFIX, Formats
 
+SHARED_PREFIXES = ("columns", "currency of", "scale of")
+"""Start the names of the formats in which all parts of a table must agree."""
+
+
+class ColumnsError(InputError):
+    """Two parts have different roles. Reading both again can give both the table's columns."""
+
 
 class SharedFormats:
     """The formats in which all part files of a table must agree."""
@@ -22,12 +29,12 @@ class SharedFormats:
         shared = {
             name: (value, origin)
             for name, value in formats.items()
-            if name.startswith(("columns", "currency of", "scale of"))
+            if name.startswith(SHARED_PREFIXES)
         }
         for name, (value, _) in shared.items():
             first_value, first_origin = self._first_uses.get(name, (value, origin))
             if value != first_value:
-                raise InputError(
+                raise (ColumnsError if name == "columns" else InputError)(
                     f"{origin}: as the {name}, the file has {value} but {first_origin} has "
                     f"{first_value}. Give all parts the same {name.split()[0]}"
                     + (", or pass --time-unit." if "step numbers" in (value, first_value) else ".")

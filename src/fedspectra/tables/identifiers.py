@@ -1,5 +1,7 @@
 """Converts id columns without changing any id."""
 
+from decimal import Decimal
+
 import numpy as np
 import polars as pl
 import pyarrow as pa
@@ -9,7 +11,7 @@ from fedspectra.kernels.compilation import compile_kernel
 from fedspectra.tables.context import FileContext
 from fedspectra.tables.id_format import apply_id_format
 from fedspectra.tables.keys import ZERO_FRACTION, export_values, view_text
-from fedspectra.tables.text import MISSING_MARKERS, SPREADSHEET_ERROR, is_text
+from fedspectra.tables.text import MISSING_MARKERS, SPREADSHEET_ERROR, TYPED_NUMBER, is_text
 
 ZERO_FRACTION_FORMAT = "digits in a zero fraction of"
 """With a role, starts the name of each format that is the digit count of a suffix such as ".00"."""
@@ -163,10 +165,12 @@ def _clean_text_ids(text: pl.Series, context: FileContext) -> pl.Series:
         text = text.set(is_null.fill_null(False), None)
     if not is_plain and text.str.contains(r"[.,+'\xa0\u202f]").any():
         text = expand_scientific_ids(text)
-        if context.separator is not None:
-            problem = "is an id that was reformatted as a number. Export the column as text, or "
+        text = _restore_typed_ids(text, context)
+        problem = "is an id that was reformatted as a number. Export the column as text, or "
+        if context.separator is not None or context.has_records:
             fix = "use Parquet if the ids really have this form."
             context.reject_values(text, text.str.contains(_ROUNDED_NUMBER), problem + fix)
+        if context.separator is not None:
             if not (context.options.id_matching or context.options.id_format):
                 fix = "pass --id-matching exact if the ids really have this form."
                 context.reject_values(text, text.str.contains(_GROUPED_NUMBER), problem + fix)
@@ -175,6 +179,18 @@ def _clean_text_ids(text: pl.Series, context: FileContext) -> pl.Series:
         text = text.str.replace(r"^(-?\d{1,15})\.0$", "${1}")
         text = text.str.replace_all(r"[\xa0\u202f]", " ")
     return text
+
+
+def _restore_typed_ids(text: pl.Series, context: FileContext) -> pl.Series:
+    """Return each `TYPED_NUMBER` among `text` as a decimal column gives it, or refuse a float."""
+    if (numbers := text.filter(text.str.contains(TYPED_NUMBER)).unique()).is_empty():
+        return text
+    digits = pl.Series([f"{Decimal(number):f}" for number in numbers])
+    restored = text.replace(numbers, digits.str.replace(r"\.0+$", ""))
+    is_rounded = text.is_in(numbers.filter(~digits.str.contains(".", literal=True)).implode())
+    problem = "is not an exact id, but a float. Export the column as integers or strings."
+    context.reject_values(restored, is_rounded, problem)
+    return restored
 
 
 def expand_scientific_ids(text: pl.Series) -> pl.Series:

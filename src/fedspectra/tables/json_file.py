@@ -1,27 +1,47 @@
-"""Streams a JSON lines file as String columns."""
+"""Streams a JSON lines file."""
 
 import codecs
 import io
 import re
 from collections.abc import Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from functools import lru_cache, partial
 
-import msgspec
 import polars as pl
 
 from fedspectra.protocol.errors import IncompleteFileError, InputError
+from fedspectra.tables.columns import normalize_name
 from fedspectra.tables.compression import READ_ERRORS, open_decompressed
 from fedspectra.tables.context import Decoder, FileContext
+from fedspectra.tables.json_records import (
+    Record,
+    create_frame,
+    decode_lines,
+    decode_record,
+    list_columns,
+)
 from fedspectra.tables.parts import Part
 
-_BLOCK_BYTES = 1 << 24
+_BLOCK_BYTES = 1 << 22
 _JSON_NAME = re.compile(r".*\.(jsonl?|ndjson)(\.\w+)?", re.IGNORECASE | re.DOTALL)
+_OBJECT_START = re.compile(rb'(\xef\xbb\xbf)?\s*\{\s*"[^"\n]*"\s*:')
+_SIGNATURE_BYTES = 1 << 10
 
 
 def is_json(part: Part) -> bool:
-    """Return whether the name of `part` is that of a JSON lines file, compressed or not."""
-    return bool(_JSON_NAME.fullmatch(part.name))
+    """Return whether `part`, compressed or not, is named as JSON or starts with an object."""
+    if _JSON_NAME.fullmatch(part.name):
+        return True
+    with suppress(*READ_ERRORS), open_decompressed(part) as stream:  # The reader reports them.
+        return bool(_OBJECT_START.match(stream.read(_SIGNATURE_BYTES)))
+    return False
+
+
+def has_records(part: Part) -> bool:
+    """Return whether the rows of `part` are JSON objects, and False if it cannot be opened."""
+    with suppress(InputError, OSError):
+        return part.has_records or is_json(part)
+    return False
 
 
 class JsonFile:
@@ -31,14 +51,14 @@ class JsonFile:
 
     def __init__(self, part: Part) -> None:
         self._part = part
-        self.names = _read_keys(part)
+        self.names = _read_names(part)
         if not self.names:
             raise IncompleteFileError(f"{part.name}: the file is empty. It needs an object.")
 
     def iter_decoders(self, columns: Sequence[str]) -> Iterator[Decoder]:
         """Yield the decoders of `columns` in row order. An absent key is null."""
-        for block in _iter_blocks(self._part):
-            yield partial(self._parse_block, block, columns)
+        for line_count, block in _iter_blocks(self._part):
+            yield partial(self._parse_block, line_count, block, columns)
 
     def read_together(
         self, parts: Sequence[Part], columns: Sequence[str], context: FileContext
@@ -47,39 +67,52 @@ class JsonFile:
         raise InputError(f"{self._part.name}: JSON files can differ in their keys.")
 
     def _parse_block(
-        self, block: bytes, columns: Sequence[str], context: FileContext
+        self, line_count: int, block: bytes, columns: Sequence[str], context: FileContext
     ) -> pl.DataFrame:
-        with _translate_errors(self._part):
-            return pl.read_ndjson(block, schema=dict.fromkeys(columns, pl.String))
+        return create_frame(_decode_block(self._part, line_count, block), columns)
 
 
-@lru_cache(maxsize=1 << 14)
-def _read_keys(part: Part) -> list[str]:
-    """Return the keys of all lines, because most writers omit a key whose value is null."""
-    keys: dict[str, object] = {}
-    decoder = msgspec.json.Decoder(dict[str, msgspec.Raw])
-    with _translate_errors(part):
-        for block in _iter_blocks(part):
-            for record in decoder.decode_lines(block):
-                keys |= record
-    return [*keys]
+@lru_cache(maxsize=1 << 16)
+def _read_names(part: Part) -> list[str]:
+    """Return the columns of all lines, because most writers omit a key whose value is null."""
+    names: list[str] = []
+    for line_count, block in _iter_blocks(part):
+        known = {*map(normalize_name, names)}
+        columns = list_columns(_decode_block(part, line_count, block))
+        names += [name for name in columns if normalize_name(name) not in known]
+    return names
 
 
-def _iter_blocks(part: Part) -> Iterator[bytes]:
+def _decode_block(part: Part, line_count: int, block: bytes) -> list[Record]:
+    """Return the objects of `block`, which follows `line_count` lines of `part`."""
+    with suppress(ValueError):
+        return decode_lines(block)
+    for number, line in enumerate(block.split(b"\n"), line_count + 1):
+        try:
+            decode_record(line.strip() or b"{}")
+        except ValueError as error:
+            cause = getattr(error, "msg", error)
+            raise InputError(
+                f"{part.name}: line {number} is invalid JSON ({cause}): "
+                f"{line[:80].decode(errors='replace')!r}. Write one object per line, in UTF-8."
+            ) from error
+    raise AssertionError("decode_lines has refused only valid lines")
+
+
+def _iter_blocks(part: Part) -> Iterator[tuple[int, bytes]]:
+    """Yield blocks of whole lines, each after the number of lines before it."""
+    line_count = 0
     with _translate_errors(part), io.BufferedReader(open_decompressed(part)) as stream:
         while block := stream.read(_BLOCK_BYTES) + stream.readline():
             if not block.isspace():
-                yield block.removeprefix(codecs.BOM_UTF8)
+                yield line_count, block.removeprefix(codecs.BOM_UTF8)
+            line_count += block.count(b"\n")
 
 
 @contextmanager
 def _translate_errors(part: Part) -> Iterator[None]:
     try:
         yield
-    except (ValueError, RecursionError, pl.exceptions.PolarsError) as error:
-        raise InputError(
-            f"{part.name}: invalid JSON lines ({str(error)[:200]}). Write one object per line."
-        ) from error
     except READ_ERRORS as error:
         raise IncompleteFileError(
             f"{part.name}: cannot read the file to its end ({error}). Export it again."

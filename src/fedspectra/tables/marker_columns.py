@@ -7,9 +7,8 @@ from shlex import quote
 
 import polars as pl
 
-from fedspectra.protocol.errors import InputError
 from fedspectra.tables.columns import normalize_name
-from fedspectra.tables.context import FileContext
+from fedspectra.tables.context import FileContext, LayoutError
 from fedspectra.tables.keys import encode_ids
 from fedspectra.tables.row_kinds import MIN_MIRRORED_COUNT
 from fedspectra.tables.text import is_missing, match_values, normalize_value
@@ -57,7 +56,7 @@ def _reject_statement_rows(text: pl.Series, transfers: pl.DataFrame, context: Fi
     else:
         return
     if is_statement:
-        raise InputError(
+        raise LayoutError(
             f'{context.origin}: column "{text.name}" gives the direction of each row, as in a '
             "statement. Export each transfer once, from payer (src) to payee (dst). If the file "
             f"already is like that, pass --ignore {quote(text.name)}."

@@ -58,6 +58,7 @@ class ParquetFile:
         """Under column mapping, the name that each of `names` has in the file."""
         projection = part.projection or Projection()
         self._deleted_rows = np.frombuffer(projection.deleted_rows, np.int64)
+        self.names = [name for name in self.names if name not in projection.hidden_columns]
         if projection.columns is not None:
             keys = {
                 key: field.name for field in fields for key in (field.name, _get_field_id(field))

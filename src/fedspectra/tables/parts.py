@@ -8,7 +8,7 @@ from typing import NamedTuple, Protocol, Self
 import msgspec
 import pyarrow as pa
 import xxhash
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from fedspectra.protocol.errors import InputError
 
@@ -22,12 +22,14 @@ A file of a Delta table also has each of the table's columns, as null.
 
 
 class Projection(msgspec.Struct, frozen=True):
-    """How a table's log changes the content of one of its Parquet files."""
+    """How a table's log or a spool changes the content of one of its Parquet files."""
 
     columns: tuple[tuple[str | int, str], ...] | None = None
     """Each column's name or field id in the file, with its name in the table. Others are hidden."""
     deleted_rows: bytes = b""
     """The ascending indices of the file's deleted rows, as 64-bit integers."""
+    hidden_columns: tuple[str, ...] = ()
+    """The names of the file's columns that are none of the table's."""
 
 
 class Part(msgspec.Struct, frozen=True, cache_hash=True):
@@ -52,6 +54,8 @@ class Part(msgspec.Struct, frozen=True, cache_hash=True):
     projection: Projection | None = None
     is_compaction: bool = False
     """Whether the log says that it has only such copies."""
+    has_records: bool = False
+    """Whether its rows were JSON objects, so that it lacks the columns that were null in all."""
 
     @property
     def is_remote(self) -> bool:
@@ -95,7 +99,10 @@ class Part(msgspec.Struct, frozen=True, cache_hash=True):
         """Return this file under `projection`, whose digest follows a "+" in the revision."""
         if projection is None:
             return self
-        digest = xxhash.xxh3_64_hexdigest(msgspec.msgpack.encode(projection))
+        fields = asdict(projection)
+        if not projection.hidden_columns:  # The revisions that release 0.4 has stored stay valid.
+            del fields["hidden_columns"]
+        digest = xxhash.xxh3_64_hexdigest(msgspec.msgpack.encode(fields))
         return replace(self, revision=f"{self.revision}+{digest}", projection=projection)
 
     def hash_partition_names(self) -> str:

@@ -13,6 +13,7 @@ from fedspectra.tables.chunks import iter_chunks
 from fedspectra.tables.columns import Header
 from fedspectra.tables.context import FileContext
 from fedspectra.tables.conversion import Converter
+from fedspectra.tables.declarations import list_version_columns
 from fedspectra.tables.feature_types import infer_feature_names
 from fedspectra.tables.formats import SharedFormats
 from fedspectra.tables.listing import list_parts
@@ -38,6 +39,24 @@ def iter_account_parts(paths: Iterable[Path], options: TableOptions) -> Iterator
 def iter_account_batches(parts: Sequence[Part], options: TableOptions) -> Iterator[pl.DataFrame]:
     """Yield bounded batches of accounts. Every part must have the features of the first."""
     return _iter_frames(create_accounts_table(parts, options))
+
+
+def create_table(name: str, parts: Sequence[Part], options: TableOptions) -> Table:
+    """Return the "accounts", "labels" or "transfers" table as an ingest reads it."""
+    if name == "transfers":
+        return Table(parts, TRANSFER_ROLES, options)
+    version_columns = list_version_columns(options, name, parts)
+    if name == "accounts":
+        table = create_accounts_table(parts, options, version_columns)
+        return dataclasses.replace(table, keeps_deletions=options.account_updates)
+    return Table(
+        parts,
+        ACCOUNT_ROLES,
+        create_label_options(options),
+        may_be_empty=True,
+        version_columns=version_columns,
+        keeps_deletions=True,
+    )
 
 
 def create_accounts_table(

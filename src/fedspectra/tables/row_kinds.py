@@ -5,8 +5,7 @@ from itertools import starmap
 import numpy as np
 import polars as pl
 
-from fedspectra.protocol.errors import InputError
-from fedspectra.tables.context import DEBITS_FORMAT, FileContext
+from fedspectra.tables.context import DEBITS_FORMAT, FileContext, LayoutError
 from fedspectra.tables.keys import encode_ids
 
 STATEMENT_ADVICE = (
@@ -73,8 +72,8 @@ def _mirror_debits(rows: pl.DataFrame) -> pl.DataFrame:
     return debits.with_columns(-pl.col("amount"), src="dst", dst="src")
 
 
-def _create_error(count: int, context: FileContext) -> InputError:
-    return InputError(
+def _create_error(count: int, context: FileContext) -> LayoutError:
+    return LayoutError(
         f"{context.origin}: {count:,} transfers occur twice, with opposite signs and swapped "
         f"endpoints, {STATEMENT_ADVICE}"
     )

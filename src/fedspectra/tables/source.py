@@ -167,15 +167,15 @@ class BankSource(InputOptions, frozen=True, kw_only=True):
     is_final: bool = False
     """The files will not be corrected: an invalid part is an error, and a table may shrink."""
 
+    def list_locations(self, *tables: str) -> list[Path | Url]:
+        """Return the paths and URLs of `tables`, by default of all."""
+        names = tables or ("accounts", "transfers", "labels", "control_totals")
+        locations = (getattr(self, name) or () for name in names)
+        return [one for each in locations for one in (each if isinstance(each, tuple) else [each])]
+
     def list_paths(self) -> list[Path]:
         """Return the local files and directories of all tables."""
-        locations = (self.accounts, self.transfers, self.labels or (), self.control_totals or ())
-        return [
-            path
-            for each in locations
-            for path in (each if isinstance(each, tuple) else [each])
-            if isinstance(path, Path)
-        ]
+        return [each for each in self.list_locations() if isinstance(each, Path)]
 
 
 def encode_options(options: TableOptions) -> str:

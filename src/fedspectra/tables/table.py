@@ -33,11 +33,12 @@ from fedspectra.tables.context import (
 )
 from fedspectra.tables.conversion import Converter
 from fedspectra.tables.csv_file import CsvFile
+from fedspectra.tables.features import list_feature_columns
 from fedspectra.tables.json_file import JsonFile, is_json
 from fedspectra.tables.marker_columns import MARK_WORD
 from fedspectra.tables.parquet_file import ParquetFile, is_parquet
 from fedspectra.tables.parts import Part
-from fedspectra.tables.source import PARTIAL_ROLES, TableOptions, encode_options
+from fedspectra.tables.source import PARTIAL_ROLES, REQUIRED_ROLES, TableOptions, encode_options
 from fedspectra.tables.text import normalize_value
 
 _PROBED_PART_COUNT = 32
@@ -129,6 +130,42 @@ class Table(TableProbe):
                     yield batch[name], opened.converter.convert_batch(batch, context)
 
     @cached_property
+    def _headers(self) -> list[dict[str, str]]:
+        """The distinct headers of the readable parts with a required column, by normalized name."""
+        headers: dict[tuple[str, ...], None] = {}
+        for part in self.parts:
+            with suppress(InputError):  # The table's reader reports it.
+                headers[_read_column_names(part, self._settings)] = None
+        required = get_required_names(self.roles, self.options)
+        normalized = ({normalize_name(name): name for name in names} for names in headers)
+        return [header for header in normalized if not required.isdisjoint(header)]
+
+    @cached_property
+    def _used_names(self) -> set[str]:
+        """The normalized names of the roles that all parts must have, and of the features."""
+        roles = (role for role in self.roles if role not in PARTIAL_ROLES)
+        names = [self.options.columns.get(role, role) for role in roles]
+        return {*map(normalize_name, [*names, *list_feature_columns(self.options)])}
+
+    def list_omitted_names(self, part: Part, names: Sequence[str]) -> list[str]:
+        """Return the table's columns that the JSON objects of `part`, which has `names`, omit.
+
+        Most writers omit a key whose value is null. A file may instead have renamed a column, if
+        it has an unused key that no part has beside that column. Its reader then reports the
+        column as missing, except for a topic's records, which cannot be corrected.
+        """
+        own_names, omitted = {*map(normalize_name, names)}, dict[str, str]()
+        for header in self._headers:
+            omitted = {key: name for key, name in header.items() if key not in own_names} | omitted
+        if not part.has_records:
+            optional = (self.options.columns.get(role, role) for role in PARTIAL_ROLES)
+            unused = own_names - self._used_names - {*map(normalize_name, optional)}
+            for key in self._used_names & omitted.keys():
+                if unused.difference(*(header for header in self._headers if key in header)):
+                    del omitted[key]
+        return [*omitted.values()]
+
+    @cached_property
     def partial_roles(self) -> tuple[str, ...]:
         """The mapped roles that a part may lack, because another part of the table has them."""
         mapped = tuple(role for role in PARTIAL_ROLES if self.options.columns.get(role))
@@ -171,20 +208,17 @@ class OpenPart:
     def __init__(self, table: Table, part: Part) -> None:
         options = table.options
         self._listed_at = table.listed_at
-        self._file: ParquetFile | CsvFile | JsonFile
         with translate_read_errors(part):
-            if is_parquet(file := part.open()):
-                self._file = ParquetFile(part, file)
-            else:
-                part.wait_until_settled(options.settle_seconds, table.listed_at)
-                names = get_required_names(table.roles, options)
-                self._file = JsonFile(part) if is_json(part) else CsvFile(part, names, options)
+            self._file = _open_file(part, table.roles, options, table.listed_at)
             stored_names = {*map(normalize_name, self._file.names)}
             self._partition = {
                 name: value
                 for name, value in part.partition
                 if normalize_name(name) not in stored_names
             }
+            if has_records := part.has_records or isinstance(self._file, JsonFile):
+                names = [*self._file.names, *self._partition]
+                self._partition |= dict.fromkeys(table.list_omitted_names(part, names))
             self.header = header = Header(part.name, [*self._file.names, *self._partition])
             optional_roles = table.optional_roles
             for role in {*PARTIAL_ROLES} & {*table.roles} - {*optional_roles}:
@@ -198,7 +232,7 @@ class OpenPart:
                 table.version_columns.get(part.key),
                 table.keeps_deletions,
             )
-        self.context = FileContext(part.name, options, self._file.separator, table)
+        self.context = FileContext(part.name, options, self._file.separator, table, has_records)
         """The context of the first batch."""
         if part.partition:
             self.context.set_format(PARTITION_FORMAT, part.hash_partition_names())
@@ -221,7 +255,7 @@ class OpenPart:
                 part.wait_until_settled(self.context.options.settle_seconds, self._listed_at)
             frame, row_counts = self._file.read_together(parts, columns, self.context)
         for name in self._partition.keys() & self.converter.columns:
-            values = pl.Series(name, [dict(part.partition)[name] for part in parts], pl.String)
+            values = pl.Series(name, [dict(part.partition).get(name) for part in parts], pl.String)
             frame = frame.with_columns(values.gather(np.arange(len(parts)).repeat(row_counts)))
         for part in parts:
             part.check_unchanged()
@@ -234,6 +268,17 @@ class OpenPart:
     def _add_partition_columns(self, decode: Decoder, context: FileContext) -> pl.DataFrame:
         columns = (pl.lit(value, pl.String).alias(name) for name, value in self._partition.items())
         return decode(context).with_columns(columns)
+
+
+def _open_file(
+    part: Part, roles: Sequence[str], options: TableOptions, listed_at: float
+) -> ParquetFile | CsvFile | JsonFile:
+    if is_parquet(file := part.open()):
+        return ParquetFile(part, file)
+    part.wait_until_settled(options.settle_seconds, listed_at)
+    if is_json(part):
+        return JsonFile(part)
+    return CsvFile(part, get_required_names(roles, options), options)
 
 
 @contextmanager
@@ -257,10 +302,27 @@ class _Settings:
     optional_roles: tuple[str, ...]
     listed_at: float = field(compare=False)
 
+    def decode_options(self) -> TableOptions:
+        return msgspec.json.decode(self.options, type=TableOptions)
+
     def open_part(self, part: Part) -> OpenPart:
-        options = msgspec.json.decode(self.options, type=TableOptions)
         optional_roles = self.optional_roles + PARTIAL_ROLES
-        return OpenPart(Table((), self.roles, options, False, optional_roles, self.listed_at), part)
+        table = _ProbedTable(
+            (), self.roles, self.decode_options(), False, optional_roles, self.listed_at
+        )
+        return OpenPart(table, part)
+
+
+class _ProbedTable(Table):
+    """The table of a part that is read by itself, as a probe."""
+
+    def list_omitted_names(self, part: Part, names: Sequence[str]) -> list[str]:
+        """Return the columns that the options require, and that `names` lack."""
+        roles = (r for r in self.roles if r in REQUIRED_ROLES or self.options.columns.get(r))
+        required = [self.options.columns.get(role, role) for role in roles]
+        required += list_feature_columns(self.options)
+        own_names = {*map(normalize_name, names)}
+        return [name for name in required if normalize_name(name) not in own_names]
 
 
 class _FixedFormats(TableProbe):
@@ -271,6 +333,13 @@ class _FixedFormats(TableProbe):
 
     def find_formats(self, name: str) -> Set[str]:
         return self._get_formats(name) or frozenset()
+
+
+@lru_cache(maxsize=1 << 16)
+def _read_column_names(part: Part, settings: _Settings) -> tuple[str, ...]:
+    with translate_read_errors(part):
+        file = _open_file(part, settings.roles, settings.decode_options(), settings.listed_at)
+    return (*file.names, *(name for name, _ in part.partition))
 
 
 @lru_cache(maxsize=1 << 16)

@@ -14,6 +14,10 @@ MISSING_MARKERS = [
     *("0000-00-00", "0000-00-00 00:00:00"),
 ]
 SPREADSHEET_ERROR = r"^#(REF!|VALUE!|DIV/0!|NUM!|NULL!|NAME\?|##+)$"
+NON_SCALAR_PREFIX = "\ufffc"
+"""Starts a cell that holds a JSON object or array, so that only its row is refused."""
+TYPED_NUMBER = r"^[+-]\d+e[+-]\d{4}$"
+"""The results of `format_typed_number`."""
 _LOWER_CASE_MARKERS = sorted({marker.lower() for marker in MISSING_MARKERS})
 _FLOAT_OR_DECIMAL = re.compile(
     r"-?(0|[1-9][0-9]*)\.[0-9]+(e\+?[0-9]{1,2})?|(0e-|-?[0-9]e\+)[0-9]{1,2}"
@@ -24,6 +28,24 @@ _HYPHEN_BETWEEN_WORDS = re.compile(r"(?<=[^\W\d]{2})-(?=[^\W\d]{2})")
 def is_text(values: pl.Series) -> bool:
     """Return whether `values` holds strings, directly or dictionary-encoded."""
     return values.dtype in (pl.String, pl.Categorical, pl.Enum)
+
+
+def format_typed_number(digits: str) -> str:
+    """Return a typed number such as 10.23 for a column of text, as "+1023e-0002".
+
+    It has no decimal separator, so no locale changes it, and no writer has such an exponent.
+    """
+    sign, coefficient, exponent = Decimal(digits).as_tuple()
+    if not isinstance(exponent, int):  # NaN or an infinity
+        return digits
+    return f"{'+-'[sign]}{''.join(map(str, coefficient))}e{exponent:+05}"
+
+
+def format_typed_numbers(text: pl.Series) -> pl.Series:
+    """Return `text` with each value that has a decimal point as `format_typed_number` gives it."""
+    sign, whole, fraction = text.str.extract_groups(r"^(-?)(\d+)\.(\d+)$").struct.unnest()
+    exponent = fraction.str.len_bytes().cast(pl.String).str.zfill(4)
+    return (sign.replace("", "+") + whole + fraction + "e-" + exponent).fill_null(text)
 
 
 def clean_text(values: pl.Series) -> pl.Series:
@@ -38,6 +60,8 @@ def normalize_value(text: str) -> str:
     "2.0" is "2", and "Self-employed" is "self_employed". "BBB-", "-1" and "01" stay distinct from
     "BBB" and "1".
     """
+    if re.match(TYPED_NUMBER, text):
+        text = f"{Decimal(text):f}"
     text = "_".join(unicodedata.normalize("NFKC", text).casefold().strip("\0").split())
     if _FLOAT_OR_DECIMAL.fullmatch(text) and (number := Decimal(text)) == int(number):
         return str(int(number))

@@ -3,6 +3,7 @@
 import polars as pl
 
 from fedspectra.tables import TableOptions, iter_transfers
+from fedspectra.tables.parquet_file import ParquetFile
 
 
 def write_files(directory, contents):
@@ -24,3 +25,13 @@ def read_column(directory, role, *parts, **options):
         f"src,dst,{role}\n" + "".join(f'1,2,"{cell}"\n' for cell in cells) for cells in parts
     ]
     return read_parts(directory, *contents, **options)[role].to_list()
+
+
+def read_visible_values(parts, column):
+    """Return the values of `column` in the spooled `parts`, without their malformed rows."""
+    return [
+        value
+        for part in parts
+        for decode in ParquetFile(part, part.open()).iter_decoders([column])
+        for value in decode(None)[column]
+    ]

@@ -41,10 +41,9 @@ class Bank:
             value = json.dumps(record, indent=1) if isinstance(record, dict) else record
             self.producer.produce(topic, value, partition=partition, timestamp=timestamp)
         assert self.producer.flush(30) == 0
-        return timestamp / 1000
 
     def send_amounts(self, amounts, **options):
-        return self.send_records([{"src": 1, "dst": 2, "amount": a} for a in amounts], **options)
+        self.send_records([{"src": 1, "dst": 2, "amount": a} for a in amounts], **options)
 
     def list_transfers(self):
         return list_location(self.source.transfers, self.source)
@@ -64,9 +63,9 @@ def bank(tmp_path):
 
 def test_records_of_all_partitions_are_appended_once_in_time_order(bank):
     bank.send_amounts([3], age_seconds=10)
-    earliest = bank.send_amounts([1, 2], partition=1, age_seconds=20)
+    bank.send_amounts([1, 2], partition=1, age_seconds=20)
     assert bank.ingest_tables().transfer_count == 3
-    assert bank.list_transfers().watermark == earliest
+    assert bank.list_transfers().watermark is None  # A silent partition can be late.
     assert bank.ingest_tables() is None
     bank.send_amounts([4, 4], partition=2)
     graph = bank.ingest_tables()

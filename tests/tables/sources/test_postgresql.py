@@ -1,7 +1,9 @@
 """Tables in a real PostgreSQL server."""
 
 import random
+import re
 import uuid
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
 
 import polars as pl
@@ -11,9 +13,10 @@ import pytest
 from fedspectra.client.config import load_client_config
 from fedspectra.graph.store import GraphStore
 from fedspectra.protocol.errors import InputError
-from fedspectra.tables import TableOptions, list_location, list_parts, parse_url
+from fedspectra.tables import TableOptions, iter_transfers, list_location, list_parts, parse_url
 from fedspectra.tables.sources import postgresql_table, spool
 from tests.support.guides import ingest_documented_source
+from tests.support.tables.files import read_visible_values
 from tests.support.tables.servers import create_postgresql
 
 
@@ -36,8 +39,7 @@ class Database:
         return list_parts(parse_url(f"{self.url}?interval_seconds=0&{query}", self.directory))
 
     def read_ids(self, query="table=payments&cursor=id"):
-        parts = self.list_parts(query)
-        return sorted(each for part in parts for each in pl.read_parquet(part.path)["id"])
+        return sorted(read_visible_values(self.list_parts(query), "id"))
 
 
 @pytest.fixture
@@ -227,3 +229,92 @@ def test_documented_example(database, tmp_path):
     replacements = {"postgresql://reader@db/core": database.url}
     graph = ingest_documented_source("postgresql", tmp_path, replacements)
     assert (graph.account_count, graph.transfer_count) == (3, 1)
+
+
+def test_error_has_no_user(database):
+    url = database.url.replace("postgres@", "fraud%20reader@")
+    with pytest.raises(InputError, match="does not exist") as error:
+        list_parts(parse_url(f"{url}?table=payments", database.directory))
+    assert "fraud" not in str(error.value)
+
+
+def create_sibling_queries(database):
+    """Return two queries that select the ids 1 and 2 from two tables of the same name."""
+    database.execute(
+        f"{INSERT}; CREATE SCHEMA cards; CREATE TABLE cards.payments (LIKE payments INCLUDING ALL);"
+        "INSERT INTO cards.payments DEFAULT VALUES"
+    )
+    query = "table=payments&cursor=id&interval_seconds=300&options=-csearch_path%3D"
+    return f"{query}public", f"{query}cards"
+
+
+def test_urls_that_differ_in_a_parameter_have_separate_spools(database):
+    first, second = create_sibling_queries(database)
+    assert (database.read_ids(first), database.read_ids(second)) == ([1], [2])
+    same_source = f"{second}&sslmode=disable&password=rotated"
+    assert database.list_parts(same_source) == database.list_parts(second)
+
+
+@pytest.mark.parametrize("step", [1, -1])
+def test_spool_of_release_0_4_is_kept_and_gets_the_rows_of_its_source(database, step):
+    queries = create_sibling_queries(database)
+    (part,) = database.list_parts(queries[0])
+    with spool.lock_spool_directory(part.path.parent) as stored:
+        rows = stored.read_part(part.relative_name)
+        stored.write_part(part.relative_name, rows.cast({"amount": pl.String}))
+        stored.record.schema = re.sub(r"Decimal\(.*?\)", "'numeric'", stored.record.schema)
+        stored.record.identity = ""
+        stored.commit()
+    assert [database.read_ids(query) for query in queries[::step]] == [[1], [2]][::step]
+    if step == 1:
+        assert [each.name for each in database.list_parts(queries[0])] == [part.name]
+        assert pl.read_parquet(part.path).equals(rows)
+
+
+@pytest.mark.parametrize("kind", ["numeric(12, 3)", "numeric", "numeric(60, 3)", "float8"])
+def test_decimal_separator_does_not_apply_to_typed_numbers(database, kind):
+    database.execute(
+        f"CREATE TABLE t (memo text, src {kind}, dst {kind}, amount {kind}); INSERT INTO t VALUES "
+        "('x^', 7.000, 8, 10.250), ('', 7, 8, -0.125), ('', 7, 8, 1234.5), ('', 7, 8, 'NaN')"
+    )
+    url = parse_url(f"{database.url}?table=t", database.directory)
+    rows = pl.concat(iter_transfers(url, TableOptions(decimal_separator=",")))
+    assert rows["amount"].fill_nan(None).to_list() == [10.25, -0.125, 1234.5, None]
+    assert rows["src"].cast(pl.String).to_list() == ["7"] * 4
+
+
+def test_malformed_row_is_found_once_the_columns_are_mapped(database):
+    database.execute(f"{INSERT}; {INSERT}; INSERT INTO payments (src, dst) VALUES (NULL, NULL)")
+    database.execute("ALTER TABLE payments RENAME src TO payer")
+    url = parse_url(f"{database.url}?table=payments&cursor=id", database.directory)
+    with pytest.raises(InputError, match='"src" not found'):
+        [*iter_transfers(url, TableOptions())]
+    assert len(pl.concat(iter_transfers(url, TableOptions(columns={"src": "payer"})))) == 2
+
+
+def test_late_commit_is_read_although_another_row_is_deleted(database):
+    database.execute(INSERT)
+    with psycopg.connect(database.url) as slow:
+        slow.execute(f"{INSERT}; DELETE FROM payments WHERE id = 1")
+        database.execute(INSERT)
+        assert database.read_ids() == [1, 3]
+    assert database.read_ids() == [2, 3]
+
+
+@pytest.mark.parametrize("table", ["payments", "recent"])
+def test_table_that_a_transaction_reloads_is_never_read_as_empty(database, table):
+    database.execute(INSERT)
+    with ThreadPoolExecutor(1) as pool:
+        with psycopg.connect(database.url) as job:
+            job.execute("TRUNCATE payments; INSERT INTO payments (id) VALUES (1)")
+            ids = pool.submit(database.read_ids, f"table={table}")
+            while not ids.done() and not database.execute(
+                "SELECT 1 FROM pg_locks WHERE NOT granted"
+            ):
+                pass
+        assert ids.result() == [1]
+
+
+def test_materialized_view_is_read(database):
+    database.execute(f"{INSERT}; CREATE MATERIALIZED VIEW stored AS SELECT * FROM payments")
+    assert database.read_ids("table=stored") == [1]

@@ -12,7 +12,6 @@ from msgspec.structs import replace
 from fedspectra.graph.ingest.builder import EndpointSample, SnapshotBuilder
 from fedspectra.graph.ingest.capacity import check_capacity, estimate_row_count
 from fedspectra.graph.ingest.changes import (
-    TABLE_NAMES,
     IngestedSource,
     SourceChange,
     TableName,
@@ -25,14 +24,13 @@ from fedspectra.graph.ingest.stored_rows import StoredRows
 from fedspectra.graph.ingest.sub_accounts import SubAccountChecker
 from fedspectra.graph.ingest.table_reader import TableReader
 from fedspectra.graph.order.history import RowHistory
-from fedspectra.graph.order.parts import OrderRules
 from fedspectra.graph.storage.arrays import FileStorage
 from fedspectra.system.allocator import retain_freed_memory
 from fedspectra.tables.context import DEBITS_FORMAT
 from fedspectra.tables.page_cache import PageCacheAdvisor
 from fedspectra.tables.read_ahead import ReadAhead
-from fedspectra.tables.reader import create_accounts_table, create_label_options
-from fedspectra.tables.source import ACCOUNT_ROLES, TRANSFER_ROLES
+from fedspectra.tables.reader import create_table
+from fedspectra.tables.source import TRANSFER_ROLES
 from fedspectra.tables.table import Table
 
 _LARGE_INPUT_BYTES = 1 << 23
@@ -107,27 +105,13 @@ def _create_tables(builder: SnapshotBuilder, plan: IngestPlan) -> dict[TableName
     account_options = source = plan.source
     if builder.accounts and builder.accounts.nodes.length:
         account_options = replace(source, features=builder.accounts.feature_names)
-    label_options = create_label_options(source)
-    account_columns, label_columns = (
-        OrderRules.from_source(source, name).list_version_columns(plan.parts[name])
-        for name in TABLE_NAMES[:2]
-    )
-    accounts = create_accounts_table(plan.parts["accounts"], account_options, account_columns)
-    labels = Table(
-        plan.parts["labels"],
-        ACCOUNT_ROLES,
-        label_options,
-        may_be_empty=True,
-        version_columns=label_columns,
-        keeps_deletions=True,
-    )
+    accounts = create_table("accounts", plan.parts["accounts"], account_options)
+    labels = create_table("labels", plan.parts["labels"], source)
     transfer_parts = plan.parts["transfers"]
     debit_paths = {part.key for part in plan.ingested.transfers if DEBITS_FORMAT in part.formats}
     debit_parts = [part for part in transfer_parts if part.key in debit_paths]
     return {
-        "accounts": dataclasses.replace(
-            accounts, sibling=labels, keeps_deletions=source.account_updates
-        ),
+        "accounts": dataclasses.replace(accounts, sibling=labels),
         "labels": dataclasses.replace(labels, sibling=accounts),
         "transfers": Table(transfer_parts, TRANSFER_ROLES, source, debit_parts=debit_parts),
     }

@@ -39,7 +39,8 @@ from fedspectra.protocol.errors import InputError
 from fedspectra.tables import Part
 from fedspectra.tables.chunks import Chunk, iter_chunks
 from fedspectra.tables.context import Formats
-from fedspectra.tables.formats import SharedFormats, has_refuted_assumption
+from fedspectra.tables.formats import ColumnsError, SharedFormats, has_refuted_assumption
+from fedspectra.tables.json_file import has_records
 from fedspectra.tables.page_cache import PageCacheAdvisor
 from fedspectra.tables.read_ahead import ReadAhead
 from fedspectra.tables.table import Table
@@ -213,6 +214,9 @@ class TableReader:
                 progress.add_items(batch.row_count)
             part.check_unchanged()
         except InputError as error:
+            if isinstance(error, ColumnsError) and self._may_gain_columns():
+                self._plan.must_reread = True
+                raise PlanChangedError from error
             self._plan.set_aside(self._name, part, error)
             # Without a rewritten file, the table's stored rows may be kept.
             name = part.key
@@ -220,6 +224,12 @@ class TableReader:
                 self._is_builder_valid = False
         else:
             self._finish_part(part, summaries, formats)
+
+    def _may_gain_columns(self) -> bool:
+        """Return whether kept parts are JSON, and so would now be read with the table's columns."""
+        kept_keys = {old.key for old in self._change.kept}
+        kept_parts = (part for part in self._table.parts if part.key in kept_keys)
+        return not self._plan.must_reread and any(map(has_records, kept_parts))
 
     def _inspect_ids(self, chunk: Chunk, origin: str, *, is_update: bool) -> None:
         """Check the sub-accounts of `chunk`, and sample its ids for the part's spelling check."""

@@ -1,10 +1,7 @@
 """The order that declarations, names and table logs give to the part files of a table."""
 
-import os
 import re
 from collections.abc import Mapping, Sequence
-from fnmatch import fnmatchcase
-from pathlib import Path
 from typing import NamedTuple, Self
 
 import msgspec
@@ -16,6 +13,12 @@ from fedspectra.graph.order.name_versions import (
     infer_versions,
 )
 from fedspectra.tables import BankSource, Part
+from fedspectra.tables.declarations import (
+    find_root,
+    find_setting,
+    get_declarations,
+    get_matched_name,
+)
 from fedspectra.tables.order_options import Mode, SourceOrder, VersionRule
 from fedspectra.tables.source import DateOrder
 from fedspectra.tables.sources.names import compute_sort_key
@@ -73,16 +76,10 @@ class OrderRules(msgspec.Struct, frozen=True):
     @classmethod
     def from_source(cls, source: BankSource, table: str) -> Self:
         """Return the rules of the "labels" or "accounts" `table` of `source`."""
-        declarations = source.label_sources if table == "labels" else source.account_sources
-        location, root = getattr(source, table), None
-        if isinstance(location, tuple) and len(location) > 1:
-            names = [str(each.absolute() if isinstance(each, Path) else each) for each in location]
-            root = os.path.commonprefix(names).rpartition("/")[0] + "/"  # noqa: RUF071
-        return cls(declarations, source.date_order, root)
+        return cls(get_declarations(source, table), source.date_order, find_root(source, table))
 
     def locate_part(self, part: Part) -> PartPosition:
-        name = part.key.removeprefix(self.root) if self.root else part.relative_name
-        return PartPosition(name, part.sequence, part.is_rewrite)
+        return PartPosition(get_matched_name(part, self.root), part.sequence, part.is_rewrite)
 
     def order_parts(self, positions: Sequence[PartPosition]) -> list[PartOrder]:
         """Return the order of each of a table's parts, which are at `positions`."""
@@ -139,21 +136,12 @@ class OrderRules(msgspec.Struct, frozen=True):
         }
         return [part for part in parts if part not in old_parts]
 
-    def list_version_columns(self, parts: Sequence[Part]) -> dict[str, str]:
-        """Return the declared version column of each of `parts` that has one, by key."""
-        rules = {p.key: self._find_setting(self.locate_part(p).name, "version")[1] for p in parts}
-        return {
-            key: rule.version.column
-            for key, rule in rules.items()
-            if isinstance(rule.version, VersionRule) and rule.version.column
-        }
-
     def _order_part(
         self, position: PartPosition, defaults: Mapping[str, tuple[str, str]]
     ) -> PartOrder:
         name = position.name
-        glob, declaration = self._find_setting(name, "version")
-        rule, mode = declaration.version, self._find_setting(name, "mode")[1].mode
+        glob, declaration = find_setting(self.declarations, name, "version")
+        rule, mode = declaration.version, find_setting(self.declarations, name, "mode")[1].mode
         series, version, is_upper_bound = None, "", False
         if rule == "row":
             series, version = f"declared:{glob}", compute_sort_key(name)
@@ -167,7 +155,7 @@ class OrderRules(msgspec.Struct, frozen=True):
         elif position.sequence is not None:
             is_upper_bound = position.is_rewrite
             series, version = f"log:{self._get_location(name)}", f"{position.sequence:020}"
-        priority = self._find_setting(name, "priority")[1].priority or 0
+        priority = find_setting(self.declarations, name, "priority")[1].priority or 0
         column = rule.column if isinstance(rule, VersionRule) else None
         is_declared = bool(rule and (column or series))
         return PartOrder(priority, mode, column, series, version, is_declared, is_upper_bound)
@@ -175,18 +163,6 @@ class OrderRules(msgspec.Struct, frozen=True):
     def _get_location(self, name: str) -> str:
         """Return the directory of the table log that lists the part `name`, below `root`."""
         return re.sub(r"(^|/)([^/]*=.*|[^/]*)$", "", name) if self.root else ""
-
-    def _find_setting(self, name: str, field: str) -> tuple[str, SourceOrder]:
-        """Return the longest glob that matches `name` and declares `field`, and its declaration."""
-        globs = [
-            glob
-            for glob, declaration in self.declarations.items()
-            if getattr(declaration, field) is not None and fnmatchcase(name, glob)
-        ]
-        if not globs:
-            return "", SourceOrder()
-        glob = max(globs, key=lambda each: (len(each), each))
-        return glob, self.declarations[glob]
 
 
 def _encode_version(version: Version) -> str:

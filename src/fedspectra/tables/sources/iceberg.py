@@ -10,12 +10,13 @@ from pyiceberg.manifest import DataFileContent, FileFormat, ManifestEntry, Manif
 from pyiceberg.table import Table
 from pyiceberg.table.snapshots import Operation
 from pyiceberg.transforms import IdentityTransform
+from pyiceberg.utils.config import Config
 
 from fedspectra.protocol.errors import InputError
 from fedspectra.tables.parts import Listing, Part, Projection
 from fedspectra.tables.sources.files import stat_part
 from fedspectra.tables.sources.objects import ObjectDirectory
-from fedspectra.tables.urls import Url, normalize_file_uri
+from fedspectra.tables.urls import Url, list_secrets, normalize_file_uri
 
 
 class _DataFile(NamedTuple):
@@ -49,7 +50,10 @@ class IcebergSource:
         except InputError:
             raise
         except Exception as error:  # Each kind of catalog raises the errors of its own client.
-            cause = self._url.redact_text(str(error).strip().partition("\n")[0])
+            cause = self._url.redact_text(
+                str(error).strip(), secrets=self._list_configured_secrets()
+            )
+            cause = cause.partition("\n")[0]
             raise InputError(
                 f"{self._url}: cannot read the table ({type(error).__name__}: {cause})."
             ) from None
@@ -82,6 +86,13 @@ class IcebergSource:
             )
             parts.append(part.with_projection(projection))
         return Listing(parts)
+
+    def _list_configured_secrets(self) -> list[str]:
+        """Return the secrets among the catalog's properties in PyIceberg's file and variables."""
+        try:
+            return list_secrets(Config().get_catalog_config(self._catalog_name) or {})
+        except Exception:  # `load_catalog` has then not read them either.
+            return []
 
     def _list_files(self, table: Table) -> list[_DataFile]:
         """Return the files of the current snapshot of `table`, oldest first."""

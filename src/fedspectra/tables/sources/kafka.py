@@ -10,22 +10,26 @@ import math
 import os
 import time
 from collections.abc import Iterator
-from contextlib import closing
+from contextlib import closing, contextmanager
 from typing import Any
 
-import numpy as np
 import polars as pl
 from confluent_kafka import Consumer, KafkaError, KafkaException, TopicPartition
-from msgspec.structs import replace
 
 from fedspectra.arrays import UInt64Array
 from fedspectra.protocol.errors import InputError
-from fedspectra.tables.keys import compute_node_keys
+from fedspectra.tables.columns import normalize_name
+from fedspectra.tables.json_records import Record, create_frame, decode_record, list_columns
 from fedspectra.tables.parts import Listing, SkippedFile
 from fedspectra.tables.source import TableOptions
-from fedspectra.tables.sources.kafka_records import decode_records
-from fedspectra.tables.sources.malformed_rows import RowChecker
-from fedspectra.tables.sources.spool import Spool, lock_spool
+from fedspectra.tables.sources.kafka_log import TopicLog, check_consumer_error, describe_message
+from fedspectra.tables.sources.spool import Spool
+from fedspectra.tables.sources.spooled_table import (
+    POSITION_COLUMNS,
+    SpooledTable,
+    copy_source_spool,
+    lock_source_spool,
+)
 from fedspectra.tables.urls import Url
 
 logger = logging.getLogger(__name__)
@@ -35,6 +39,7 @@ _POLL_TIMEOUT = 0.05
 _POLL_RECORD_COUNT = 10_000
 _PART_RECORD_COUNT = 200_000
 _REPORTED_OFFSET_COUNT = 10
+_BROKER_PROPERTIES = ("bootstrap.servers", "metadata.broker.list")
 _CONSUMER_PROPERTIES = {
     "enable.auto.commit": "false",
     "enable.partition.eof": "true",
@@ -68,54 +73,62 @@ class KafkaSource:
         if password := os.environ.get("KAFKA_SASL_PASSWORD"):
             defaults["sasl.password"] = password
         self._properties: dict[str, Any] = defaults | parameters | _CONSUMER_PROPERTIES
+        self._selection = [address, *map(parameters.get, _BROKER_PROPERTIES)]
 
     def list_parts(self) -> Listing:
         try:
-            with lock_spool(self._url.spool_directory, str(self._url)) as spool:
-                self._check_spool(spool)
+            if self._url.copied_directory:
+                copy_source_spool(self._url, str(self._url), self._selection)
+            with self._lock_spool() as spool:
+                _merge_stored_spellings(spool)
                 if not 0 <= time.time() - spool.record.updated_at < self._interval:
                     self._update_spool(spool)
                 return self._list_spool(spool)
         except (KafkaException, OSError, pl.exceptions.PolarsError) as error:
-            cause = self._url.redact_text(str(error))
-            raise InputError(f"{self._url}: cannot read the topic ({cause}).") from None
+            raise InputError(
+                f"{self._url}: cannot read the topic ({self._redact_error(error)})."
+            ) from None
 
     def erase_accounts(self, keys: UInt64Array) -> int:
         """Delete the spooled rows that have an account of `keys`, and return their number."""
         erased_count = 0
-        with lock_spool(self._url.spool_directory, str(self._url)) as spool:
-            self._check_spool(spool)
-            checker = RowChecker(self._url, self._options, spool.directory)
+        with self._lock_spool() as spool:
+            table = SpooledTable(self._url, str(self._url), self._options, spool)
             for name in spool.record.parts:
-                batches = (
-                    ids.select(pl.all().cast(pl.String).fill_null(""))
-                    for ids in checker.iter_ids(spool.directory / name)
-                )
-                is_erased = np.concatenate(
-                    [np.isin([*map(compute_node_keys, ids)], keys).any(axis=0) for ids in batches]
-                )
-                if is_erased.any():
-                    spool.write_part(name, spool.read_part(name).filter(~is_erased))
+                if (
+                    is_erased := table.find_account_rows(rows := spool.read_part(name), keys)
+                ).any():
+                    spool.write_part(name, rows.filter(~is_erased))
                     erased_count += int(is_erased.sum())
         return erased_count
 
-    def _check_spool(self, spool: Spool) -> None:
-        if spool.record_error:  # The topic may no longer have the records of the parts.
-            raise InputError(
-                f"{self._url}: {spool.record_error}. Run `fedspectra restore-bank`, or delete "
-                f"{spool.directory} to read the records that the topic still has."
-            )
+    @contextmanager
+    def _lock_spool(self) -> Iterator[Spool]:
+        with lock_source_spool(self._url, str(self._url), self._selection) as spool:
+            if spool.record_error:  # The topic may no longer have the records of the parts.
+                raise InputError(
+                    f"{self._url}: {spool.record_error}. Run `fedspectra restore-bank`, or delete "
+                    f"{spool.directory} to read the records that the topic still has."
+                )
+            yield spool
+
+    def _redact_error(self, error: Exception) -> str:
+        secrets = [self._properties.get("sasl.password", "")]
+        return self._url.redact_text(str(error), _BROKER_PROPERTIES, secrets)
 
     def _list_spool(self, spool: Spool) -> Listing:
-        state, skipped = spool.record.topic, []
+        state = spool.record.topic
+        parts, (*skipped,), _ = SpooledTable(
+            self._url, str(self._url), self._options, spool
+        ).list_parts()
         if state.malformed_count:
             reason = f"malformed, most recently at {', '.join(state.malformed_offsets)}"
-            skipped.append(SkippedFile(f"{state.malformed_count:,} records of {self._url}", reason))
+            name = f"{state.malformed_count:,} records of {self._url} without a JSON object"
+            skipped.append(SkippedFile(name, reason))
         if state.missed_count:
             reason = "deleted by the broker before they were read"
             skipped.append(SkippedFile(f"{state.missed_count:,} offsets of {self._url}", reason))
-        parts = [replace(part, sequence=spool.get_part_number(part)) for part in spool.list_parts()]
-        return Listing(parts, skipped, state.watermark)
+        return Listing(parts, skipped)
 
     def _update_spool(self, spool: Spool) -> None:
         state, started_at = spool.record.topic, time.time()
@@ -124,7 +137,7 @@ class KafkaSource:
             for messages in _iter_batches(consumer, self._assign_partitions(consumer, spool)):
                 latest_times |= self._spool_messages(messages, spool)
                 spool.commit()
-            if latest_times:  # An idle partition does not delay the watermark.
+            if latest_times:  # An idle partition does not delay the expiry.
                 watermark = min(min(latest_times.values()) / 1000, started_at)
                 state.watermark = max(watermark, state.watermark or watermark)
                 for name, part in [*spool.record.parts.items()][:-1]:
@@ -138,22 +151,25 @@ class KafkaSource:
                 try:
                     consumer.commit(offsets=offsets, asynchronous=False)
                 except KafkaException as error:  # They only show the lag to the bank's monitoring.
-                    logger.warning("Cannot commit the offsets of %s: %s", self._url, error)
+                    cause = self._redact_error(error)
+                    logger.warning("Cannot commit the offsets of %s: %s", self._url, cause)
 
     def _assign_partitions(self, consumer: Consumer, spool: Spool) -> dict[int, int]:
         """Assign the partitions that have unread records, and return the end offset of each."""
-        state = spool.record.topic
-        topic = consumer.list_topics(self._topic, _TIMEOUT).topics[self._topic]
-        if topic.error:
-            raise KafkaException(topic.error)
-        assignments, end_offsets = [], {}
-        for index in topic.partitions:
-            low, high = consumer.get_watermark_offsets(TopicPartition(self._topic, index), _TIMEOUT)
-            if (offset := state.offsets.get(index, low)) > high:
+        state, log = spool.record.topic, TopicLog(consumer, self._topic, _TIMEOUT)
+        if difference := log.find_difference(spool.record):
+            spool.commit()
+            if not log.follows_spool(spool.record):
                 raise InputError(
-                    f"{self._url}: partition {index} ends at offset {high}, but {offset} were "
-                    f"read. If the topic was created again, delete {spool.directory}."
+                    f"{self._url}: {difference}, so the topic was created again or truncated. Its "
+                    "records are read once all are later than those in the spool. If they include "
+                    f"those, as a mirror's do, delete {spool.directory} to read the topic anew."
                 )
+            logger.warning("Reading %s from its start, because %s", self._url, difference)
+            state.offsets, state.last_records = dict.fromkeys(log.ranges, 0), {}
+        assignments, end_offsets, is_first_read = [], {}, not state.offsets
+        for index, (low, high) in log.ranges.items():
+            offset = state.offsets.get(index, low if is_first_read else 0)
             state.missed_count += max(low - offset, 0)
             state.offsets[index] = offset = max(offset, low)
             if offset < high:
@@ -175,23 +191,47 @@ class KafkaSource:
         # Sorting by this time keeps the order within each partition.
         time_ms = pl.col("time").clip(upper_bound=int(1000 * time.time()))
         positions = positions.with_columns(time_ms.cum_max().over("partition"))
-        rows, indices = decode_records([each.value() or b"" for each in messages], state.columns)
-        checker = RowChecker(self._url, self._options, spool.directory)
-        is_invalid = pl.row_index().is_in(checker.find_malformed_rows(rows))
-        accepted = positions[indices].remove(is_invalid) if indices else positions.clear()
-        if len(accepted):
-            order = accepted.select(pl.arg_sort_by("time", "index")).to_series()
-            times = accepted["time"].gather(order)
-            spool.add_part(rows.remove(is_invalid)[order], times[0], times[-1])
-            state.columns = rows.columns
-        malformed = positions.join(accepted, "index", "anti").sort("index")
+        records = [*map(_decode_message, messages)]
+        is_object = pl.Series([*map(bool, records)])
+        if len(accepted := positions.filter(is_object).sort("time", "index")):
+            rows = create_frame([records[index] for index in accepted["index"]])
+            hidden = dict(
+                zip(POSITION_COLUMNS, accepted["partition", "offset", "time"], strict=True)
+            )
+            spool.add_part(rows.with_columns(**hidden), accepted["time"][0], accepted["time"][-1])
+        malformed = positions.filter(~is_object)
         state.malformed_count += len(malformed)
         for _, partition, offset, _ in malformed.tail(_REPORTED_OFFSET_COUNT).rows():
             state.malformed_offsets.append(f"partition {partition} offset {offset}")
         del state.malformed_offsets[:-_REPORTED_OFFSET_COUNT]
-        latest = positions.group_by("partition").agg(pl.max("offset") + 1, pl.max("time"))
-        state.offsets |= dict(latest.select("partition", "offset").rows())
+        latest = positions.group_by("partition").agg(pl.max("index", "offset", "time"))
+        for partition, index, offset, _ in latest.rows():
+            state.offsets[partition] = offset + 1
+            state.last_records[partition] = describe_message(messages[index])
         return dict(latest.select("partition", "time").rows())
+
+
+def _decode_message(message: Any) -> Record:
+    """Return the JSON object in the value of `message`, or else an empty one."""
+    try:
+        return decode_record(message.value() or b"")
+    except ValueError:
+        return {}
+
+
+def _merge_stored_spellings(spool: Spool) -> None:
+    """Merge the columns that release 0.4 has spooled for the spellings of one key."""
+    names = spool.record.topic.columns
+    if len({*map(normalize_name, names)}) == len(names):
+        return
+    for name in spool.record.parts.keys() - spool.list_damaged_names():
+        rows = spool.read_part(name)
+        records = [{k: v for k, v in row.items() if v is not None} for row in rows.to_dicts()]
+        merged = {normalize_name(each): each for each in rows.columns}
+        if len(merged) < rows.width and len(list_columns(records)) <= len(merged):
+            spool.write_part(name, create_frame(records, merged.values()))
+    spool.record.topic.columns = []
+    spool.commit()
 
 
 def _iter_batches(consumer: Any, end_offsets: dict[int, int]) -> Iterator[list[Any]]:
@@ -209,7 +249,7 @@ def _iter_batches(consumer: Any, end_offsets: dict[int, int]) -> Iterator[list[A
             elif error.code() == KafkaError._PARTITION_EOF:
                 unfinished.discard(message.partition())  # A transaction's marker is no message.
             else:
-                raise KafkaException(error)
+                check_consumer_error(error)
         positions = consumer.position(consumer.assignment())
         unfinished -= {p.partition for p in positions if p.offset >= end_offsets[p.partition]}
         if batch and (len(batch) >= _PART_RECORD_COUNT or not unfinished):

@@ -1,76 +1,91 @@
-"""Finds the rows of a spool that the reader refuses, so that they do not cost the other rows."""
+"""Finds the rows of a spool that an ingest would refuse, so that they cost no other row."""
 
-import tempfile
-from collections.abc import Iterator
-from contextlib import suppress
-from pathlib import Path
+from collections.abc import Mapping
+from copy import copy
+from dataclasses import dataclass, field
 
+import numpy as np
 import polars as pl
-from msgspec.structs import replace
 
+from fedspectra.arrays import BoolArray, Int64Array
 from fedspectra.protocol.errors import InputError
-from fedspectra.tables.context import AmbiguityError
-from fedspectra.tables.reader import iter_account_parts, iter_transfers
-from fedspectra.tables.source import BankSource, Location, TableOptions
-from fedspectra.tables.urls import Url
+from fedspectra.tables.context import AmbiguityError, FileContext, Formats, LayoutError
+from fedspectra.tables.formats import SHARED_PREFIXES
+from fedspectra.tables.parts import Part
+from fedspectra.tables.table import OpenPart, Table
 
-_MAX_MALFORMED_ROW_COUNT = 100
-"""More of them in one part are a fault of the feed or of the options."""
+_CONTEXT_ROW_COUNT = 256
+"""So many accepted rows precede the rows under test, and determine their formats."""
+_MAX_BISECTION_COUNT = 256
+"""An error that names no row is located by bisection. After so many, a refused range stays so."""
 
 
-class RowChecker:
-    """Reads rows of the table at `url` under `options`. Its temporary files are in `directory`."""
+@dataclass
+class RowCheck:
+    """The result of `check_rows`."""
 
-    def __init__(self, url: Url, options: TableOptions, directory: Path) -> None:
-        self._options, self._directory = options, directory
-        source = options if isinstance(options, BankSource) else None
-        self._has_transfers = source is None or _has_url(source.transfers, url)
-        self._has_totals = source is not None and _has_url(source.control_totals, url)
+    is_malformed: BoolArray
+    formats: Formats = field(default_factory=dict)
+    """Those of the other rows, which all parts of the table must share."""
+    error: str = ""
+    """Why one of the malformed rows is refused."""
+    is_provisional: bool = False
+    """Whether one is only ambiguous, so that a later part can decide it."""
 
-    def iter_ids(self, path: Path) -> Iterator[pl.DataFrame]:
-        """Yield the columns of account ids in the part at `path`, in batches."""
-        if self._has_transfers:
-            return (frame.select("src", "dst") for frame in iter_transfers(path, self._options))
-        options = replace(self._options, features=(), account_updates=True)
-        return (frame.select("account_id") for frame in iter_account_parts([path], options))
 
-    def find_error(self, path: Path) -> InputError | None:
-        """Return why the reader refuses the part at `path`. Control totals are not checked."""
+def check_rows(table: Table, part: Part, required_formats: Formats) -> RowCheck:
+    """Return the rows without which the ingest's conversion accepts `part` of `table`.
+
+    Where rows disagree, as in their currency, `required_formats` and then the majority decide.
+    Raise `InputError` if the fault is the part's as a whole, such as a missing column.
+    """
+    opened = OpenPart(table, part)
+    rows = pl.concat(decode(opened.context) for decode in opened.iter_decoders())
+    check, bisection_count = RowCheck(np.zeros(len(rows), np.bool_)), 0
+    accepted, pending = np.empty(0, np.int64), [np.arange(len(rows))]
+    while pending:
+        indices, context = pending.pop(), copy(opened.context)
         try:
-            with suppress(AmbiguityError):  # Other parts can determine the format.
-                for _ in () if self._has_totals else self.iter_ids(path):
-                    pass
+            formats = _convert_rows(
+                opened, rows, np.append(accepted, indices), context, required_formats
+            )
+        except LayoutError:
+            raise
         except InputError as error:
-            return error
-        return None
-
-    def find_malformed_rows(self, rows: pl.DataFrame, max_count: int | None = None) -> list[int]:
-        """Return the indices of the `rows` that the reader refuses by themselves, by bisection.
-
-        The result is empty if they exceed `max_count`, by default if they are many or half of all.
-        The reader then reports the whole part, which stays in the spool until the options fit it.
-        """
-        if max_count is None:
-            max_count = min(_MAX_MALFORMED_ROW_COUNT, (len(rows) - 1) // 2)
-        indices: list[int] = []
-        ranges = [(0, len(rows))]
-        while ranges:
-            start, stop = ranges.pop()
-            if start == stop or self._accepts_rows(rows[start:stop]):
-                continue
-            if stop - start > 1:
-                ranges += [(middle := (start + stop) // 2, stop), (start, middle)]
-                continue
-            indices.append(start)
-            if len(indices) > max_count:
-                return []
-        return indices
-
-    def _accepts_rows(self, rows: pl.DataFrame) -> bool:
-        with tempfile.NamedTemporaryFile(suffix=".parquet", dir=self._directory) as file:
-            rows.write_parquet(file.name, compression="uncompressed", statistics=False)
-            return self.find_error(Path(file.name)) is None
+            named = context.rejected_rows
+            is_named = np.isin(indices, [] if named is None else named.to_numpy())
+            if isinstance(error, AmbiguityError) and not len(accepted) and is_named.mean() >= 0.5:
+                raise
+            if is_named.any() and not is_named.all():
+                pending += sorted([indices[is_named], indices[~is_named]], key=len)
+            elif not is_named.any() and len(indices) > 1 and bisection_count < _MAX_BISECTION_COUNT:
+                pending += np.array_split(indices, 2)[::-1]
+                bisection_count += 1
+            else:
+                check.is_malformed[indices], check.error = True, str(error)
+                check.is_provisional |= isinstance(error, AmbiguityError)
+        else:
+            accepted = np.append(accepted, indices)[:_CONTEXT_ROW_COUNT]
+            check.formats = {**formats, **check.formats}
+    return check
 
 
-def _has_url(location: Location | None, url: Url) -> bool:
-    return url in (location if isinstance(location, tuple) else (location,))
+def _convert_rows(
+    opened: OpenPart,
+    rows: pl.DataFrame,
+    indices: Int64Array,
+    context: FileContext,
+    required_formats: Formats,
+) -> Mapping[str, str]:
+    """Convert the `rows` at `indices`, and return the formats that the table's parts share."""
+    context.row_indices = pl.Series(indices)
+    currencies = {n: value for n, value in required_formats.items() if n.startswith("currency")}
+    context.formats = {**context.formats, **currencies}
+    opened.converter.convert_batch(rows[indices], context)
+    for name, required in required_formats.items():
+        if (value := context.formats.get(name, required)) != required:
+            raise InputError(
+                f"{context.origin}: the {name} is {value}, but the table has {required}."
+            )
+    shared = {n: value for n, value in context.formats.items() if n.startswith(SHARED_PREFIXES)}
+    return {name: value for name, value in shared.items() if name != "columns"}

@@ -4,29 +4,44 @@ A cursor alone would lose the rows of a transaction that commits after one with 
 only finds new rows quickly. The ranges below it are compared with the spool, as multisets of rows.
 """
 
+import os
 import time
 from bisect import bisect_right
 
 import polars as pl
 import psycopg
-from msgspec.structs import replace
-from psycopg.conninfo import make_conninfo
+from psycopg.conninfo import conninfo_to_dict, make_conninfo
 
 from fedspectra.protocol.errors import InputError, locate_input_errors
-from fedspectra.tables.parts import Listing, SkippedFile
-from fedspectra.tables.source import TableOptions, encode_options
-from fedspectra.tables.sources.malformed_rows import RowChecker
+from fedspectra.tables.parts import Listing
+from fedspectra.tables.source import TableOptions
 from fedspectra.tables.sources.postgresql_table import CursorRange, PostgresTable
-from fedspectra.tables.sources.spool import Spool, lock_spool
+from fedspectra.tables.sources.spool import Spool
+from fedspectra.tables.sources.spooled_table import SpooledTable, lock_source_spool
 from fedspectra.tables.urls import Url
 
 _RECENT_RANGE_COUNT = 3
-"""The newest ranges, whose row counts every update compares."""
+"""The newest ranges, whose cursor values every update compares."""
 _CONNECTION_DEFAULTS = {
     "connect_timeout": "10",
     "keepalives_idle": "30",
     "tcp_user_timeout": "60000",
 }
+_SELECTING_PARAMETERS = frozenset(
+    {
+        "host",
+        "hostaddr",
+        "port",
+        "dbname",
+        "service",
+        "servicefile",
+        "options",
+        "user",
+        "table",
+        "cursor",
+    }
+)
+"""Those that can change the rows. The user has a search path and policies of row security."""
 
 
 class PostgresSource:
@@ -36,82 +51,71 @@ class PostgresSource:
         self._url, self._options = url, options
         address, parameters = url.split_query()
         self._table_name, self._cursor = parameters.pop("table", ""), parameters.pop("cursor", "")
-        self._name, self._spool_root = f"{url}, table {self._table_name}", url.spool_directory
-        credentials = url.remainder.rpartition("@")[0]
+        self._name = f"{url}, table {self._table_name}"
+        credentials = address.rpartition("@")[0]
         try:
             self._interval = float(parameters.pop("interval_seconds", 300))
             self._refresh_period = float(parameters.pop("refresh_seconds", 3600))
-            if not self._table_name or {*"@/?"} & {*credentials} or not self._refresh_period > 0:
+            # An @ after the first ? can end a password that has a ?.
+            is_ambiguous = {*"@/"} & {*credentials} or url.remainder.count("@") > address.count("@")
+            if not self._table_name or is_ambiguous or not self._refresh_period > 0:
                 raise ValueError
             parameters = _CONNECTION_DEFAULTS | parameters | {"client_encoding": "UTF8"}
             self._conninfo = make_conninfo(f"postgresql://{address}", **parameters)
+            settings = conninfo_to_dict(self._conninfo) | {
+                "table": self._table_name,
+                "cursor": self._cursor,
+            }
         except (ValueError, psycopg.Error):  # Their messages can quote the password.
             raise InputError(
                 f"{url}: invalid URL. Write postgresql://USER@HOST/DATABASE?table=NAME, with "
                 "cursor, interval_seconds, refresh_seconds or libpq's parameters after each &. "
-                "Percent-encode punctuation in a user name or a password."
+                "Percent-encode punctuation in a user name, a password or a parameter."
             ) from None
+        self._selection = {
+            name: str(value) for name, value in settings.items() if name in _SELECTING_PARAMETERS
+        }
 
     def list_parts(self) -> Listing:
+        spool_name = f"{self._name} {self._cursor}"
         try:
-            with lock_spool(self._spool_root, f"{self._name} {self._cursor}") as spool:
+            with lock_source_spool(self._url, spool_name, self._selection) as spool:
                 if spool.is_damaged:
                     spool.clear_parts()
                 if not 0 <= time.time() - spool.record.updated_at < self._interval:
                     self._update_spool(spool)
-                return Listing(spool.list_parts(), self._list_malformed_rows(spool))
+                return SpooledTable(self._url, self._name, self._options, spool).list_parts()
         except (psycopg.Error, OSError) as error:
             cause = str(error).strip().partition("\n")[0]
+            secrets = [self._selection.get("user", ""), os.environ.get("PGUSER", "")]
+            cause = self._url.redact_text(cause, ("table", "cursor"), secrets)
             raise InputError(f"{self._name}: cannot read the table ({cause}).") from None
 
     def _update_spool(self, spool: Spool) -> None:
-        started_at, known_names = time.time(), {*spool.record.parts}
+        started_at = time.time()
         with psycopg.connect(self._conninfo) as connection, locate_input_errors(self._name):
             table = PostgresTable(connection, self._table_name, self._cursor)
-            if (schema := repr(table.column_types)) != spool.record.schema:
-                spool.clear_parts(schema)
+            _update_schema(table, spool)
             if self._cursor:
                 share = abs(started_at - spool.record.updated_at) / self._refresh_period
                 _Mirror(table, spool, self._cursor).update_ranges(share)
             else:
                 _replace_rows(table, spool)
-        self._separate_malformed_rows(spool, known_names)
         spool.record.updated_at = started_at
         spool.commit()
 
-    def _separate_malformed_rows(self, spool: Spool, known_names: set[str]) -> None:
-        """Move the malformed rows of the parts that are not in `known_names` to parts of their own.
 
-        The comparisons with the table include those, so a corrected row is read like any other.
-        """
-        checker = RowChecker(self._url, self._options, spool.directory)
-        has_new_options = (options := encode_options(self._options)) != spool.record.options
-        spool.record.options = options
-        for name, part in [*spool.record.parts.items()]:
-            if part.malformed_count and has_new_options:
-                rows = spool.read_part(name)
-                indices = checker.find_malformed_rows(rows, len(rows))
-            elif name not in known_names and checker.find_error(spool.directory / name):
-                indices = checker.find_malformed_rows(rows := spool.read_part(name))
-            else:
-                continue
-            if len(indices) == part.malformed_count:
-                continue
-            del spool.record.parts[name]
-            if len(indices) < len(rows):
-                kept = rows.remove(pl.row_index().is_in(indices))
-                spool.add_part(kept, part.min_cursor, part.max_cursor)
-            if indices:
-                spool.add_part(rows[indices], part.min_cursor, part.max_cursor, len(indices))
-
-    def _list_malformed_rows(self, spool: Spool) -> list[SkippedFile]:
-        parts = {name: part for name, part in spool.record.parts.items() if part.malformed_count}
-        if not parts:
-            return []
-        count = sum(part.malformed_count for part in parts.values())
-        checker = RowChecker(self._url, self._options, spool.directory)
-        error = checker.find_error(spool.directory / max(parts))
-        return [SkippedFile(f"{count:,} rows of {self._name}", f"malformed, such as {error}")]
+def _update_schema(table: PostgresTable, spool: Spool) -> None:
+    """Forget the parts of `spool` if they have other columns than `table`."""
+    schema = repr(table.column_types | table.numeric_types)
+    if (
+        schema != spool.record.schema == repr(table.column_types)
+    ):  # 0.4 has spooled numeric as text.
+        for name in spool.record.parts:
+            spool.write_part(name, table.convert_numeric_columns(spool.read_part(name)))
+        spool.record.schema = schema
+    elif schema != spool.record.schema:
+        spool.clear_parts(schema)
 
 
 def _replace_rows(table: PostgresTable, spool: Spool) -> None:
@@ -149,7 +153,9 @@ class _Mirror:
             record.compared_cursor = selected.last
         for selected in ranges[-_RECENT_RANGE_COUNT:]:
             stored = self._read_range(selected, [self._cursor_name])
-            if self._table.count_rows(selected) != sum(map(len, stored)):
+            current = _hash_rows(pl.concat(self._table.iter_rows(selected, self._cursor_name)))
+            hashes = pl.concat([current["hash"].clear(), *(each["hash"] for each in stored)])
+            if not hashes.sort().equals(current["hash"].sort()):
                 self._compare_range(selected)
         for rows in self._table.iter_rows(CursorRange(max(boundaries, default=None))):
             if len(rows):
@@ -171,8 +177,6 @@ class _Mirror:
                 )
                 if len(kept):
                     self._spool.write_part(name, kept)
-                    if (part := self._record.parts[name]).malformed_count:
-                        self._record.parts[name] = replace(part, malformed_count=len(kept))
                 else:
                     del self._record.parts[name]
         if len(missing):

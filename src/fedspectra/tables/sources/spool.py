@@ -37,7 +37,36 @@ class SpooledPart(msgspec.Struct, frozen=True, array_like=True):
     min_cursor: int
     max_cursor: int
     malformed_count: int = 0
-    """If it is not 0, the part has only these rows, which the reader refuses, and is not listed."""
+    """Only release 0.4 has set it, like `SpoolRecord.options`."""
+
+
+class PartCheck(msgspec.Struct, frozen=True, omit_defaults=True):
+    """Which rows of a part the ingest would refuse. It can be computed again."""
+
+    row_count: int
+    key: str = ""
+    """The digest of the part's revision and of the options that the check is valid for."""
+    malformed_count: int = 0
+    mask: bytes = b""
+    """A compressed bit for each row, which is set if the row is malformed."""
+    hidden_columns: tuple[str, ...] = ()
+    error: str = ""
+    formats: dict[str, str] = {}
+    votes: int = 0
+    """The formats that the table's parts must share, and the number of rows that have those."""
+    required_formats: dict[str, str] = {}
+    """The table's values for the `formats` that differ from them."""
+    retry_after: int | None = None
+    """The spool's `part_count` at the check, if a later part can change the result."""
+
+
+class LastRecord(msgspec.Struct, frozen=True, array_like=True):
+    """The last record that was read from a partition, by which the partition is recognized."""
+
+    offset: int
+    time: int
+    """In Unix milliseconds."""
+    digest: str
 
 
 class TopicState(msgspec.Struct, forbid_unknown_fields=True):
@@ -45,7 +74,9 @@ class TopicState(msgspec.Struct, forbid_unknown_fields=True):
 
     offsets: dict[int, int] = {}
     """The next offset of each partition."""
+    last_records: dict[int, LastRecord] = {}
     columns: list[str] = []
+    """Only release 0.4 has set them. It added them to each part, in every spelling."""
     watermark: float | None = None
     malformed_count: int = 0
     malformed_offsets: list[str] = []
@@ -60,10 +91,13 @@ class SpoolRecord(msgspec.Struct, forbid_unknown_fields=True):
     """Version 1 has no checksums."""
     spool_id: str = ""
     """Random. In spools with the same id, a part's name denotes the same records."""
+    identity: str = ""
+    """The digest of the settings that select the source's rows. Release 0.4 has stored none."""
+    checks: dict[str, PartCheck] = {}
+    """By the name of a part."""
     schema: str = ""
     """Identifies the source's columns."""
     options: str = ""
-    """Those under which the malformed rows were found."""
     parts: dict[str, SpooledPart] = {}
     """By file name, in the order of their creation."""
     part_count: int = 0
@@ -114,27 +148,27 @@ class Spool:
     def clear_parts(self, schema: str = "") -> None:
         """Forget all parts and the source's position. `commit` deletes the files."""
         self.record = SpoolRecord(
-            spool_id=secrets.token_hex(8), schema=schema, part_count=self.record.part_count
+            spool_id=secrets.token_hex(8),
+            identity=self.record.identity,
+            schema=schema,
+            part_count=self.record.part_count,
         )
         self.record_error = None
 
     def list_parts(self) -> list[Part]:
-        """Return the parts without malformed rows. Opening a damaged one raises `InputError`."""
-        names = (name for name, part in self.record.parts.items() if not part.malformed_count)
-        return [open_spooled_part(self.directory / name) for name in names]
+        """Return all parts with all their rows. Opening a damaged one raises `InputError`."""
+        return [open_spooled_part(self.directory / name) for name in self.record.parts]
 
     @staticmethod
     def get_part_number(part: Part) -> int:
         """Return the number of one of `list_parts`, which increases with each `add_part`."""
         return int(part.relative_name.removeprefix("part-").removesuffix(".parquet"))
 
-    def add_part(
-        self, rows: pl.DataFrame, min_cursor: int = 0, max_cursor: int = 0, malformed_count: int = 0
-    ) -> None:
+    def add_part(self, rows: pl.DataFrame, min_cursor: int = 0, max_cursor: int = 0) -> None:
         """Write a part that counts from the next `commit` on."""
         self.record.part_count += 1
         self.write_part(name := f"part-{self.record.part_count:09}.parquet", rows)
-        self.record.parts[name] = SpooledPart(min_cursor, max_cursor, malformed_count)
+        self.record.parts[name] = SpooledPart(min_cursor, max_cursor)
 
     def write_part(self, name: str, rows: pl.DataFrame) -> None:
         assert self.record_error is None, "a new part could replace one that the lost record had"

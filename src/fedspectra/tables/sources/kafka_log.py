@@ -1,0 +1,101 @@
+"""Decides whether a topic is still the log that a spool was read from.
+
+Offsets start again in a topic that is created again, and after an unclean leader election. A
+consumer is told of neither between two runs, so it fetches each partition's last record again.
+"""
+
+import time
+from typing import Any
+
+import xxhash
+from confluent_kafka import KafkaError, KafkaException, TopicPartition
+
+from fedspectra.tables.sources.spool import LastRecord, SpoolRecord
+
+_POLL_TIMEOUT = 0.01
+_POLL_RECORD_COUNT = 10_000
+
+
+class TopicLog:
+    """The partitions of `topic`, which `consumer` reads. A request may take `timeout` seconds."""
+
+    def __init__(self, consumer: Any, topic: str, timeout: float) -> None:
+        self._consumer, self._topic, self._timeout = consumer, topic, timeout
+        metadata = consumer.list_topics(topic, timeout).topics[topic]
+        if metadata.error:
+            raise KafkaException(metadata.error)
+        self.ranges: dict[int, tuple[int, int]] = {
+            index: consumer.get_watermark_offsets(TopicPartition(topic, index), timeout)
+            for index in metadata.partitions
+        }
+        """By partition, the first offset and the one after the last."""
+
+    def find_difference(self, spool: SpoolRecord) -> str | None:
+        """Return how the topic contradicts what `spool` has read, or None if it does not."""
+        state = spool.topic
+        for index, offset in state.offsets.items():
+            if offset > (high := self.ranges.get(index, (0, 0))[1]):
+                # No record will match this one once the partition has grown.
+                state.last_records.setdefault(index, LastRecord(offset - 1, 0, ""))
+                return f"partition {index} ends at offset {high}, but {offset} were read"
+        known = {
+            index: record
+            for index, record in state.last_records.items()
+            if self.ranges[index][0] <= record.offset
+        }
+        fetched = self._fetch_records({index: record.offset for index, record in known.items()})
+        absent = {}
+        for index, record in known.items():
+            if index not in fetched or fetched[index].offset != record.offset:
+                absent[index] = self.ranges[index][0]  # Compacted, or now a transaction's marker.
+            elif fetched[index].digest != record.digest:
+                return f"partition {index} has another record at offset {record.offset}"
+        for index, first in self._fetch_records(absent).items():
+            if first.offset < known[index].offset and first.time > _find_end_time(spool):
+                return f"partition {index} has a new record at offset {first.offset}"
+        return None
+
+    def follows_spool(self, spool: SpoolRecord) -> bool:
+        """Return whether the topic has records, and all partitions start after those of `spool`."""
+        firsts = self._fetch_records({index: low for index, (low, _) in self.ranges.items()})
+        return bool(firsts) and min(each.time for each in firsts.values()) > _find_end_time(spool)
+
+    def _fetch_records(self, offsets: dict[int, int]) -> dict[int, LastRecord]:
+        """Return the first record from its offset on, for each partition that has one."""
+        pending = {index for index, offset in offsets.items() if offset < self.ranges[index][1]}
+        self._consumer.assign([TopicPartition(self._topic, i, offsets[i]) for i in pending])
+        records, deadline = {}, time.monotonic() + self._timeout
+        while pending:
+            if time.monotonic() > deadline:
+                raise TimeoutError(
+                    f"partitions {sorted(pending)} sent nothing for {self._timeout:g} s"
+                )
+            for message in self._consumer.consume(_POLL_RECORD_COUNT, _POLL_TIMEOUT):
+                if (error := message.error()) and error.code() != KafkaError._PARTITION_EOF:
+                    check_consumer_error(error)
+                elif (index := message.partition()) in pending:
+                    pending.remove(index)
+                    self._consumer.incremental_unassign([TopicPartition(self._topic, index)])
+                    deadline = time.monotonic() + self._timeout
+                    if not error:
+                        records[index] = describe_message(message)
+        return records
+
+
+def describe_message(message: Any) -> LastRecord:
+    """Return what identifies `message` without its content."""
+    time_ms = message.timestamp()[1]
+    content = b"%d %b" % (time_ms, message.value() or b"")
+    return LastRecord(message.offset(), time_ms, xxhash.xxh32_hexdigest(content))
+
+
+def check_consumer_error(error: KafkaError) -> None:
+    """Raise `error`, unless it is about the group, which librdkafka requires but never joins."""
+    if error.code() != KafkaError.GROUP_AUTHORIZATION_FAILED:
+        raise KafkaException(error)
+
+
+def _find_end_time(spool: SpoolRecord) -> int:
+    """Return the latest time of a record that `spool` has read, in Unix milliseconds."""
+    times = [record.time for record in spool.topic.last_records.values()]
+    return max([*times, *(part.max_cursor for part in spool.parts.values())], default=0)

@@ -1,0 +1,251 @@
+"""The parts of a database's or a topic's spool, without the rows that an ingest would refuse.
+
+A spooled part keeps all its rows. The malformed ones are hidden by its `Projection`, so they return
+at their own position once the options fit them.
+"""
+
+import shutil
+from collections import Counter, defaultdict
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager, suppress
+from functools import cached_property
+from itertools import takewhile
+
+import msgspec
+import numpy as np
+import polars as pl
+import xxhash
+import zstandard
+from msgspec.structs import replace
+
+from fedspectra.arrays import BoolArray, UInt64Array
+from fedspectra.protocol.errors import InputError
+from fedspectra.tables.columns import Header
+from fedspectra.tables.context import FileContext, Formats
+from fedspectra.tables.declarations import get_declarations
+from fedspectra.tables.identifiers import convert_account_ids
+from fedspectra.tables.keys import compute_node_keys
+from fedspectra.tables.parts import Listing, Part, Projection, SkippedFile
+from fedspectra.tables.reader import create_table
+from fedspectra.tables.routing import qualify_ids
+from fedspectra.tables.source import BankSource, TableOptions, encode_options
+from fedspectra.tables.sources.directories import RefusedPart
+from fedspectra.tables.sources.malformed_rows import check_rows
+from fedspectra.tables.sources.spool import PartCheck, Spool, get_spool_directory, lock_spool
+from fedspectra.tables.sources.spool_parts import DamagedPart
+from fedspectra.tables.table import Table
+from fedspectra.tables.urls import Url
+
+POSITION_COLUMNS = ("partition of the record", "offset of the record", "time of the record")
+"""Hidden columns of a topic's parts. The time is in Unix milliseconds."""
+_VOTING_ROW_COUNT = 1000
+"""The table's first parts with so many rows determine its currency, and not one stray record."""
+_MIN_REPORTED_ROW_COUNT = 10
+"""So many malformed rows in the latest parts, if they are most of each, are a fault of the feed."""
+_ID_ROLES = {
+    "accounts": {"account_id": "account_bank"},
+    "labels": {"account_id": "account_bank"},
+    "transfers": {"src": "src_bank", "dst": "dst_bank"},
+}
+
+
+@contextmanager
+def lock_source_spool(url: Url, name: str, selection: object) -> Iterator[Spool]:
+    """Yield the spool of the source that has the public `name`, and all settings in `selection`.
+
+    The first source to use the directory of `name` keeps it, also if release 0.4 has filled it.
+    """
+    identity, root = _compute_identity(selection), url.spool_directory
+    for each in (identity,) if get_spool_directory(root, identity).exists() else (name, identity):
+        with lock_spool(root, each) as spool:
+            if spool.record.identity in ("", identity):
+                if not spool.record.identity:  # Another source may have written the rows.
+                    spool.record.identity, spool.record.updated_at = identity, 0
+                yield spool
+                return
+
+
+def copy_source_spool(url: Url, name: str, selection: object) -> None:
+    """Start the temporary spool of `url` as a copy of that in `url.copied_directory`, if any."""
+    for each in (name, _compute_identity(selection)):
+        original, copy = (get_spool_directory(root, each) for root in (url.copied_directory, None))
+        if original.exists() and not copy.exists():
+            with lock_spool(url.copied_directory, each):
+                shutil.copytree(original, copy)
+            with lock_spool(None, each) as spool:
+                if not spool.record_error:
+                    spool.record.updated_at = 0
+                    spool.commit()
+
+
+def _compute_identity(selection: object) -> str:
+    return xxhash.xxh3_128_hexdigest(msgspec.json.encode(selection, order="deterministic"))
+
+
+class SpooledTable:
+    """The rows of `url` in `spool`, which the tables of `options` that have this URL read."""
+
+    def __init__(self, url: Url, name: str, options: TableOptions, spool: Spool) -> None:
+        self._name, self._options, self._spool = name, options, spool
+        self._is_topic = url.scheme == "kafka"
+        self._table_names = ["transfers"]
+        if isinstance(options, BankSource):
+            self._table_names = [n for n in _ID_ROLES if url in options.list_locations(n)]
+
+    def list_parts(self) -> Listing:
+        """Check the new and changed parts, and return all that have valid rows."""
+        checks = self._update_checks()
+        parts = []
+        for part in self._parts:
+            if (check := checks.get(part.relative_name)) is None:
+                parts.append(part)
+            elif check.malformed_count < max(check.row_count, 1):
+                parts.append(part.with_projection(_create_projection(check)))
+        faulty = [check for check in checks.values() if check.malformed_count]
+        if not faulty:
+            return Listing(parts)
+        noun = "records" if self._is_topic else "rows"
+        subject = f"{sum(check.malformed_count for check in faulty):,} {noun} of {self._name}"
+        reason = f"malformed, such as {faulty[-1].error}"
+        latest = takewhile(lambda c: 2 * c.malformed_count > c.row_count, reversed(checks.values()))
+        if sum(check.malformed_count for check in latest) >= _MIN_REPORTED_ROW_COUNT:
+            message = f"most of the latest {noun} of {self._name} are {reason}"
+            parts.append(RefusedPart(str(self._spool.directory), 1, subject, message=message))
+        return Listing(parts, [SkippedFile(subject, reason)])
+
+    def find_account_rows(self, rows: pl.DataFrame, keys: UInt64Array) -> BoolArray:
+        """Return whether each of `rows`, valid or not, has an account with one of the `keys`."""
+        header, is_found = Header(self._name, rows.columns), np.zeros(len(rows), np.bool_)
+        columns = self._options.columns
+        roles = {k: v for name in self._table_names for k, v in _ID_ROLES[name].items()}
+        for role, bank_role in roles.items():
+            for column in header.list_spellings(columns.get(role, role)):
+                ids = _convert_valid_ids(rows[column], FileContext(self._name, self._options))
+                if columns.get("account_bank"):
+                    banks = pl.repeat(None, len(rows), dtype=pl.String, eager=True)
+                    for bank_column in header.list_spellings(columns[bank_role]):
+                        banks = banks.fill_null(rows[bank_column].cast(pl.String))
+                    ids = qualify_ids(ids, banks)
+                is_found |= np.isin(compute_node_keys(ids), keys) & ids.is_not_null().to_numpy()
+        return is_found
+
+    @cached_property
+    def _parts(self) -> list[Part]:
+        parts = self._spool.list_parts()
+        if not self._is_topic:
+            return parts
+        return [replace(p, sequence=Spool.get_part_number(p), has_records=True) for p in parts]
+
+    @cached_property
+    def _tables(self) -> list[Table]:
+        """The tables as an ingest would open them, if it were to read the malformed rows too."""
+        parts = [self._hide_positions(part) for part in self._parts]
+        return [create_table(name, parts, self._options) for name in self._table_names]
+
+    def _hide_positions(self, part: Part) -> Part:
+        projection = Projection(hidden_columns=POSITION_COLUMNS) if self._is_topic else None
+        return part.with_projection(projection)
+
+    def _update_checks(self) -> dict[str, PartCheck]:
+        """Return the check of each intact part, and store those that have changed."""
+        record, checks = self._spool.record, {}
+        settings = self._encode_settings()
+        parts = {p.relative_name: p for p in self._parts if not isinstance(p, DamagedPart)}
+        for name, part in parts.items():
+            key = xxhash.xxh3_64_hexdigest(settings + part.revision.encode())
+            check = record.checks.get(name)
+            if not check or check.key != key or check.retry_after not in (None, record.part_count):
+                check = replace(self._check_part(part, {}), key=key)
+            checks[name] = check
+        table_formats = _elect_formats([*checks.values()])
+        for name, check in checks.items():
+            required = {
+                n: table_formats[n] for n, v in check.formats.items() if v != table_formats[n]
+            }
+            if required != check.required_formats:
+                updated = self._check_part(parts[name], required)
+                checks[name] = replace(
+                    updated, key=check.key, formats=check.formats, votes=check.votes
+                )
+        if checks != record.checks:
+            record.checks = checks
+            self._spool.commit()
+        return checks
+
+    def _encode_settings(self) -> bytes:
+        options = self._options
+        if "accounts" not in self._table_names:
+            options = replace(options, features=None)
+        orders = [get_declarations(options, name) for name in self._table_names]
+        return msgspec.json.encode([encode_options(options), orders, self._table_names])
+
+    def _check_part(self, part: Part, required_formats: Formats) -> PartCheck:
+        rows = self._spool.read_part(part.relative_name)
+        is_malformed, error, retry_after = np.zeros(len(rows), np.bool_), "", None
+        formats: dict[str, str] = {}
+        for table in self._tables:
+            try:
+                result = check_rows(table, self._hide_positions(part), required_formats)
+            except InputError:  # The ingest reports it, unless later parts add what is missing.
+                retry_after = self._spool.record.part_count
+                continue
+            is_malformed |= result.is_malformed
+            formats, error = {**result.formats, **formats}, result.error or error
+            if result.is_provisional:
+                retry_after = self._spool.record.part_count
+        hidden = [*POSITION_COLUMNS] if self._is_topic else []
+        if malformed_count := int(is_malformed.sum()):
+            error = self._describe_error(error.removeprefix(f"{part.name}: "), rows, is_malformed)
+            if self._is_topic:  # The keys of a stray record are no columns of the table.
+                valid = rows.filter(~is_malformed)
+                hidden += [c.name for c in rows if c.count() and not valid[c.name].count()]
+        return PartCheck(
+            row_count=len(rows),
+            malformed_count=malformed_count,
+            mask=zstandard.compress(np.packbits(is_malformed).tobytes())
+            if malformed_count
+            else b"",
+            hidden_columns=tuple(dict.fromkeys(hidden)),
+            error=error,
+            formats=formats,
+            votes=len(rows) - malformed_count,
+            required_formats=dict(required_formats),
+            retry_after=retry_after,
+        )
+
+    def _describe_error(self, error: str, rows: pl.DataFrame, is_malformed: BoolArray) -> str:
+        if POSITION_COLUMNS[0] not in rows.columns:
+            return error
+        latest = rows.filter(is_malformed).select(POSITION_COLUMNS[:2]).tail(10).rows()
+        offsets = ", ".join(
+            f"partition {partition} offset {offset}" for partition, offset in latest
+        )
+        return f"{error} The latest are at {offsets}"
+
+
+def _create_projection(check: PartCheck) -> Projection | None:
+    if not check.malformed_count:
+        return Projection(hidden_columns=check.hidden_columns) if check.hidden_columns else None
+    is_malformed = np.unpackbits(np.frombuffer(zstandard.decompress(check.mask), np.uint8))
+    return Projection(None, np.flatnonzero(is_malformed).tobytes(), check.hidden_columns)
+
+
+def _elect_formats(checks: Sequence[PartCheck]) -> dict[str, str]:
+    """Return the value of each format that most of its first `_VOTING_ROW_COUNT` rows have."""
+    votes: defaultdict[str, Counter[str]] = defaultdict(Counter)
+    for check in checks:
+        for name, value in check.formats.items():
+            if votes[name].total() < _VOTING_ROW_COUNT:
+                votes[name][value] += check.votes
+    return {name: counts.most_common(1)[0][0] for name, counts in votes.items()}
+
+
+def _convert_valid_ids(values: pl.Series, context: FileContext) -> pl.Series:
+    """Return `convert_account_ids` of `values`, with null for each that is no id."""
+    while True:
+        context.rejected_rows = None
+        with suppress(InputError):
+            return convert_account_ids(values, context)
+        if context.rejected_rows is None:
+            return values.clear(len(values)).cast(pl.String)
+        values = values.clone().scatter(context.rejected_rows, None)

@@ -1,0 +1,215 @@
+"""A topic's records are read once and as they were written, and a bad one costs only itself."""
+
+from contextlib import closing
+
+import polars as pl
+import pytest
+from confluent_kafka import KafkaError
+from msgspec.structs import replace
+
+from fedspectra.client.inspection import inspect_source
+from fedspectra.graph.store import GraphStore
+from fedspectra.protocol.errors import InputError
+from fedspectra.tables import BankSource, iter_transfers, list_location, parse_url
+from fedspectra.tables.keys import compute_node_keys
+from fedspectra.tables.listing import erase_spooled_rows
+from fedspectra.tables.order_options import SourceOrder, VersionRule
+from fedspectra.tables.sources.spool import lock_spool
+from tests.support.tables.kafka import MockCluster
+
+FIND_COORDINATOR_API_KEY = 10
+
+
+class Bank:
+    def __init__(self, cluster, directory):
+        self.cluster, self.directory, self.store = (
+            cluster,
+            directory,
+            GraphStore(directory / "graphs"),
+        )
+        pl.DataFrame({"account_id": [1, 2, 3]}).write_parquet(directory / "accounts")
+        pl.DataFrame({"src": [1], "dst": [2]}).write_parquet(directory / "transfers")
+        self.source = BankSource(accounts=directory / "accounts", transfers=directory / "transfers")
+
+    def create_url(self, table):
+        url = f"kafka://{self.cluster.address}/{table}?interval_seconds=0"
+        return parse_url(url, self.directory / "spool")
+
+    def set_options(self, **options):
+        self.source = replace(self.source, **options)
+
+    def ingest_records(self, records, table="transfers", **options):
+        self.cluster.send_records(table, records, **options)
+        self.set_options(**{table: self.create_url(table)})
+        return self.store.ingest(self.source) or self.store.get_latest()
+
+    def read_amounts(self):
+        frames = iter_transfers(self.source.transfers, self.source)
+        return [round(amount, 3) for frame in frames for amount in frame["amount"]]
+
+    def count_skipped(self, table="transfers"):
+        skipped = list_location(getattr(self.source, table), self.source).skipped
+        return sum(int(name.split()[0]) for name, _ in skipped)
+
+
+@pytest.fixture
+def bank(tmp_path):
+    with closing(MockCluster()) as cluster:
+        yield Bank(cluster, tmp_path)
+
+
+def create_transfers(amounts, **columns):
+    common = {"src": 1, "dst": 2, "timestamp": 1_767_225_600, "currency": "EUR"}
+    return [common | {"amount": amount} | columns for amount in amounts]
+
+
+FAULTS = [
+    {"src": None, "dst": None, "transfer_id": "T-17"},
+    {"currency": "USD"},
+    {"amount": "unknown"},
+    {"amount": float("inf")},
+    {"amount": 10**50},
+    {"amount": {"double": 1.5}},
+    {"dst": [7]},
+    {"dst": 6.22848e18},
+    {"timestamp": "yesterday"},
+    {"op": "d"},
+]
+
+
+@pytest.mark.parametrize("fault", FAULTS, ids=str)
+def test_bad_record_costs_only_itself_at_any_position(bank, fault):
+    (bad,) = create_transfers([9], **fault)
+    valid = create_transfers([1.5, 2, 3.125])
+    for records in ([bad, *valid], [bad], [*valid, bad], valid):
+        graph = bank.ingest_records(records)
+    assert (graph.transfer_count, bank.store.read_problems()) == (9, ())
+    assert (bank.read_amounts(), bank.count_skipped()) == ([1.5, 2, 3.125] * 3, 3)
+    assert not graph.has_column("transfer_key")
+
+
+def test_first_record_does_not_determine_the_currency(bank):
+    bank.ingest_records(create_transfers([9], currency="USD"))
+    bank.ingest_records(create_transfers([1, 2, 3]))
+    assert (bank.read_amounts(), bank.store.read_problems()) == ([1, 2, 3], ())
+
+
+def test_step_number_among_calendar_times_is_skipped(bank):
+    bank.ingest_records(create_transfers([1, 2]))
+    bank.ingest_records(create_transfers([9], timestamp=5))
+    assert (bank.read_amounts(), bank.store.read_problems()) == ([1, 2], ())
+
+
+def test_many_bad_records_cost_no_valid_one_and_are_reported_while_they_are_the_latest(bank):
+    graph = bank.ingest_records(create_transfers([1, "x", "y"] * 100))
+    assert graph.transfer_count == 100
+    (problem,) = bank.store.read_problems()
+    assert "most of the latest records" in problem.message
+    assert 'column "amount"' in problem.message
+    assert bank.ingest_records(create_transfers([2])).transfer_count == 101
+    assert (bank.store.read_problems(), bank.count_skipped()) == ((), 200)
+
+
+def test_feature_and_version_of_a_record_are_checked(bank):
+    order = SourceOrder(version=VersionRule(column="sequence"))
+    bank.set_options(features=("balance",), account_updates=True, account_sources={"*": order})
+    records = [{"account_id": key, "balance": 1.5, "sequence": key} for key in range(1, 7)]
+    records[3]["balance"], records[4]["sequence"] = "unknown", "latest"
+    assert bank.ingest_records(records, "accounts").account_count == 4
+    assert bank.count_skipped("accounts") == 2
+
+
+def test_record_returns_at_its_own_position_once_the_options_fit_it(bank):
+    labels = [(1, "mule"), (2, 0), (2, "mule"), (3, "mule"), (1, 0)]
+    for batch in (labels, [(3, 0)]):
+        records = [{"account_id": key, "label": label} for key, label in batch]
+        graph = bank.ingest_records(records, "labels")
+    assert graph.labels.tolist() == [0, 0, 0]
+    bank.set_options(label_values={"mule": 1})
+    assert bank.store.ingest(bank.source).labels.tolist() == [0, 1, 0]
+    assert (bank.store.read_problems(), bank.count_skipped("labels")) == ((), 0)
+
+
+def test_keys_can_change_their_case_be_omitted_and_be_added(bank):
+    bank.ingest_records([{"src": 1, "amount": 1}, {"dst": 2, "amount": 2, "note": 10**40}])
+    bank.ingest_records([{"SRC": 1, "Amount": 3}, {"src": 1, "amount": 4}])
+    graph = bank.ingest_records([{"src": 1, "dst": 2, "AMOUNT": 5, "transfer_id": 7}])
+    assert (graph.transfer_count, bank.store.read_problems()) == (5, ())
+    assert bank.read_amounts() == [1, 2, 3, 4, 5]
+
+
+def test_decimal_separator_applies_only_to_strings(bank):
+    bank.set_options(decimal_separator=",")
+    bank.ingest_records(create_transfers([10.23, 1.125]))
+    bank.ingest_records(create_transfers([10.125, "1.234,5"]))
+    assert bank.read_amounts() == [10.23, 1.125, 10.125, 1234.5]
+
+
+def test_spool_of_release_0_4_keeps_its_rows_and_heals(bank):
+    url = bank.create_url("transfers")
+    rows = {"src": ["1", "1"], "dst": ["2", "2"], "amount": ["1", None], "Amount": [None, "2"]}
+    with lock_spool(url.spool_directory, str(url)) as spool:
+        spool.add_part(pl.DataFrame({"src": ["1"], "dst": ["2"], "amount": ["0.5"]}))
+        spool.add_part(pl.DataFrame(rows).with_columns(transfer_id=pl.lit(None, pl.String)))
+        spool.record.topic.columns = [*rows, "transfer_id"]
+        spool.commit()
+    assert bank.ingest_records([{"src": 1, "dst": 2, "amount": 3}]).transfer_count == 4
+    assert (bank.read_amounts(), bank.store.read_problems()) == ([0.5, 1, 2, 3], ())
+
+
+def test_erasure_reaches_malformed_and_deleted_rows(bank):
+    bank.set_options(deletions={"status": ("void",)})
+    records = create_transfers([1, 2]) + create_transfers([7, "x"], src=3)
+    records += create_transfers([8], dst=3, status="void") + create_transfers([9], src=3, dst=1e300)
+    bank.ingest_records(records)
+    counts = erase_spooled_rows(bank.source, compute_node_keys(pl.Series([3])))
+    assert ([*counts.values()], bank.read_amounts(), bank.count_skipped()) == ([4], [1, 2], 0)
+
+
+@pytest.mark.parametrize("first_count", [1, 3, 5])
+def test_recreated_topic_is_read_from_its_start(bank, first_count):
+    bank.ingest_records(create_transfers([1, 2, 3]), age_seconds=60)
+    bank.cluster.recreate_topic("transfers")
+    bank.ingest_records(create_transfers(range(4, 4 + first_count)))
+    bank.ingest_records(create_transfers(range(4 + first_count, 12)))
+    assert bank.read_amounts() == [*range(1, 12)]
+
+
+def test_topic_that_repeats_read_records_at_other_offsets_stays_reported(bank):
+    bank.ingest_records(create_transfers([1, 2, 3]), age_seconds=60)
+    bank.cluster.recreate_topic("transfers")
+    for amounts, age_seconds in (([2, 3], 90), ([4, 5, 6], 0)):
+        with pytest.raises(InputError, match="created again or truncated"):
+            bank.ingest_records(create_transfers(amounts), age_seconds=age_seconds)
+    assert bank.store.get_latest().transfer_count == 3
+
+
+def test_topics_whose_brokers_are_a_parameter_have_separate_spools(bank):
+    with closing(MockCluster()) as other:
+        urls = []
+        for amount, cluster in enumerate((bank.cluster, other)):
+            cluster.send_records("transfers", create_transfers([amount]))
+            url = f"kafka://{bank.cluster.address}/transfers?bootstrap.servers={cluster.address}"
+            urls.append(parse_url(url, bank.directory / "spool"))
+        bank.set_options(transfers=tuple(urls))
+        assert bank.read_amounts() == [0, 1]
+
+
+def test_inspection_has_the_spooled_rows_and_the_deleted_offsets(bank):
+    bank.ingest_records(create_transfers([1, 2]))
+    for amounts in ([3, 4, 5], [6]):
+        bank.cluster.send_records("transfers", create_transfers(amounts))
+    bank.cluster.delete_records("transfers", 5)
+    files = {path: path.read_bytes() for path in bank.directory.glob("spool/*/*")}
+    inspection = inspect_source(bank.source)
+    assert inspection.transfer_count == 3
+    assert [name.split(" of ")[0] for name in inspection.skipped_files] == ["3 offsets"]
+    assert files == {path: path.read_bytes() for path in bank.directory.glob("spool/*/*")}
+
+
+def test_topic_is_read_without_a_right_on_any_group(bank):
+    bank.cluster.refuse_requests(
+        FIND_COORDINATOR_API_KEY, KafkaError.GROUP_AUTHORIZATION_FAILED, 999
+    )
+    for amount in (1, 2):
+        assert bank.ingest_records(create_transfers([amount])).transfer_count == amount
