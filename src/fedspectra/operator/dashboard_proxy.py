@@ -51,7 +51,7 @@ async def serve_dashboard(kit_directory: Path, port: int) -> AsyncIterator[str]:
         headers = {name: response.headers[name] for name in _FORWARDED_HEADERS}
         return web.Response(body=response.body, headers=headers)
 
-    application = web.Application()
+    application = web.Application(middlewares=[web.normalize_path_middleware()])
     application.router.add_get("/{token}/{page:[a-z]*}", forward_request)
     runner = web.AppRunner(application, access_log=None, shutdown_timeout=1)
     async with Transport(kit_directory) as transport:

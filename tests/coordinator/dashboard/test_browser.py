@@ -1,12 +1,15 @@
 """Chromium, through `fedspectra dashboard`, against a live cluster."""
 
 import asyncio
+import re
 from urllib.parse import urlsplit
 
 from playwright.sync_api import expect
 
+from fedspectra.coordinator.dashboard import routes
+from fedspectra.operator import OperatorClient
 from tests.support.browser import open_page
-from tests.support.coordinator.cluster import run_cluster
+from tests.support.coordinator.cluster import create_update, run_cluster
 from tests.support.coordinator.dashboard.browser import (
     run_dashboard,
     run_in_loop,  # noqa: F401
@@ -54,6 +57,59 @@ async def test_refresh_updates_the_rows_and_keeps_what_the_user_did(tmp_path, ru
 
     async with run_cluster(tmp_path, BANKS, round_deadline=0) as cluster:
         await run_round(cluster, 0, is_faulty=False)
+        await asyncio.to_thread(use_dashboard)
+
+
+async def test_suspended_and_stopped_banks_are_shown_as_such(tmp_path, monkeypatch):
+    def use_dashboard():
+        with run_dashboard(tmp_path) as url, open_page(url) as page:
+            expect(page.locator("#row-a .badge")).to_have_text(["flagged", "suspended"])
+            expect(page.locator("#warning-suspended a")).to_have_text(["a"])
+            expect(page.locator("#row-c-2 .badge")).to_have_text(["absent"])
+            expect(page.locator("#row-b .badge")).to_have_text(["healthy"])
+            expect(page.locator("#round")).to_contain_text("0 of 3 banks have reported")
+            expect(page.locator("#round")).to_contain_text("with 46.6% of the accounts")
+            page.locator("#row-a a").click()
+            expect(page.locator("h1 .badge")).to_have_text(["flagged", "suspended"])
+            expect(page.locator(".diagnosis")).to_contain_text(re.compile(r"Started 2027-01-15"))
+
+    # No bank reports while the page is open, which would otherwise count as a stall.
+    monkeypatch.setattr(routes, "_find_awaited_banks", lambda *_: ())
+    async with run_cluster(tmp_path, BANKS, round_deadline=0) as cluster:
+        await cluster.submit("c-2", 0, create_update())
+        await run_round(cluster, 0, is_faulty=False)
+        await run_round(cluster, 1, is_faulty=True)
+        async with OperatorClient(cluster.get_kit_directory("operator")) as operator:
+            await operator.set_suspension("a", is_suspended=True)
+        await asyncio.to_thread(use_dashboard)
+
+
+async def test_filters_links_and_layout_of_a_narrow_page(tmp_path):
+    def use_dashboard():
+        with run_dashboard(tmp_path) as url, open_page(url.removesuffix("/")) as page:
+            page.set_viewport_size({"width": 390, "height": 800})
+            expect(page.locator("#attention")).to_contain_text(long_id)
+            assert page.evaluate("document.documentElement.scrollWidth") == 390
+            assert page.locator("svg.large text").first.bounding_box()["height"] >= 9
+            rows = page.locator(".sortable tbody tr:visible")
+            page.get_by_role("searchbox").fill(" flagged ")
+            page.get_by_role("link", name="Last 300").click()
+            page.wait_for_url(re.compile("count=300"))
+            expect(rows).to_have_count(1)
+            page.get_by_role("button", name="Show").click()
+            page.wait_for_url(re.compile("first="))
+            expect(rows).to_have_count(1)
+
+            page.get_by_role("link", name="Incidents").click()
+            for text in (rows.locator("code").inner_text(), "2027-01-15"):
+                page.get_by_role("searchbox").fill("no such incident")
+                expect(rows).to_have_count(0)
+                page.get_by_role("searchbox").fill(text)
+                expect(rows).to_have_count(1)
+
+    long_id = "w" * 60
+    async with run_cluster(tmp_path, BANKS | {long_id: 100}, round_deadline=0) as cluster:
+        await run_round(cluster, 0, is_faulty=True)
         await asyncio.to_thread(use_dashboard)
 
 

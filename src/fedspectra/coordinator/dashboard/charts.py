@@ -107,7 +107,7 @@ def draw_history(
     parts.append(f'<path class="line" d="{_trace_line(series, columns, y)}"/>')
     version, value = points[-1]
     parts.append(f'<circle class="end" cx="{columns[version]}" cy="{y.get_pixel(value)}" r="3"/>')
-    return _wrap_svg(title, width, height, parts)
+    return _wrap_svg(title, size, parts)
 
 
 def _trace_line(series: Series, columns: Mapping[int, int], y: _Axis) -> str:
@@ -146,7 +146,7 @@ def draw_suspicions(banks: Sequence[BankPoint], threshold: float) -> Markup:
             f'cy="{y.get_pixel(max(bank.suspicion, _MIN_SUSPICION))}" r="{radius + bank.flagged}">'
             f"<title>{escape(bank.client_id)}: suspicion {bank.suspicion:.1f}</title></circle></a>"
         )
-    return _wrap_svg("Suspicion of each bank against its account count", width, height, parts)
+    return _wrap_svg("Suspicion of each bank against its account count", "large", parts)
 
 
 def _choose_ticks(low: float, high: float, count: int, min_step: float) -> list[float]:
@@ -206,8 +206,10 @@ def _draw_rectangle(style: str, left: float, right: float, top: float, bottom: f
     return f'<path class="{style}" d="M{left} {top}H{right}V{bottom}H{left}z"/>'
 
 
-def _wrap_svg(title: str, width: int, height: int, parts: Sequence[str]) -> Markup:
+def _wrap_svg(title: str, size: ChartSize, parts: Sequence[str]) -> Markup:
+    width, height = _SIZES[size]
     return Markup(
-        f'<svg viewBox="0 0 {width} {height}" role="img" aria-label="{escape(title)}">'
+        f'<svg viewBox="0 0 {width} {height}" class="{size}" role="img" '
+        f'aria-label="{escape(title)}">'
         f"{''.join(parts)}</svg>"
     )

@@ -45,6 +45,12 @@ _REFRESH_TIMEOUT = 2.0
 _READ_ERRORS = (StorageError, UnavailableError)
 
 
+@ROUTES.add_route("GET", "/dashboard", *MONITORING_ROLES)
+async def redirect_to_overview(context: ApiContext, request: Request) -> Response:
+    location = f"dashboard/?{urlencode(request.query)}".removesuffix("?")
+    return Response([], "text/plain", status=308, headers={"Location": location})
+
+
 @ROUTES.add_route("GET", "/dashboard/", *MONITORING_ROLES)
 async def get_overview(context: ApiContext, request: Request) -> Response:
     replica = context.replica
@@ -199,9 +205,11 @@ def _summarize_banks(
     oldest_recent_version = replica.chain.versions[-latest.policy.rounds.staleness_limit - 1 :][0]
     clients, banks = [*filter(select, status.clients)], []
     largest = sorted(clients, key=lambda each: -each.account_count)[:_MAX_LISTED_BANK_COUNT]
+    entries = replica.chain.entries
+    latest_counted_version = max((each.version for each in entries.values()), default=0)
     largest_ids = {each.client_id for each in largest}
     for bank in clients:
-        stored = replica.chain.entries.get(bank.client_id)
+        stored = entries.get(bank.client_id)
         is_healthy = stored and not stored.flagged and stored.trust >= LOW_TRUST
         entry = None if is_healthy and bank.client_id not in largest_ids else _decode_entry(stored)
         state: BankState = "inactive"
@@ -213,11 +221,13 @@ def _summarize_banks(
             state = "not reported"
         elif stored and stored.version >= oldest_recent_version:
             state = classify_entry(entry) if entry else "healthy"
+            if state == "healthy" and stored.version < latest_counted_version:
+                state = "absent"
         version = stored.version if stored else None
         weight = entry.weight if entry and version == latest.header.version else None
         is_awaited = bank.client_id in awaited_banks
         summary = bank.client_id, bank.account_count, version, entry, state, weight, is_awaited
-        banks.append(BankSummary(*summary))
+        banks.append(BankSummary(*summary, is_suspended=bank.suspended and not bank.revoked))
     return banks
 
 

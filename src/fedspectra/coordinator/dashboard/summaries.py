@@ -13,6 +13,7 @@ BankState = Literal[
     "suspended",
     "not reported",
     "inactive",
+    "absent",
     "stale feed",
     "low trust",
     "healthy",
@@ -45,13 +46,21 @@ class BankSummary:
     """Its weight in the latest version, or None if that version did not count it."""
     is_awaited: bool = False
     """Whether the round lacks its quorum and this bank's update, whatever its `state`."""
+    is_suspended: bool = False
+
+    @property
+    def other_states(self) -> list[BankState]:
+        """The states that apply besides `state`."""
+        flags: dict[BankState, bool] = {
+            "suspended": self.is_suspended,
+            "not reported": self.is_awaited,
+        }
+        return [state for state, applies in flags.items() if applies and state != self.state]
 
     @property
     def warning(self) -> BankState | None:
         """The state under which the overview names the bank, apart from its incidents."""
-        return (
-            "not reported" if self.is_awaited else self.state if self.style == "warning" else None
-        )
+        return next(iter(self.other_states), self.state if self.style == "warning" else None)
 
     @property
     def style(self) -> str:

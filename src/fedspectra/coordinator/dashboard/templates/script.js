@@ -9,13 +9,13 @@ function applyTableView(page) {
   const table = page.querySelector(".sortable");
   if (!table) return;
   const rows = [...table.tBodies[0].rows];
-  const filter = (query.get("filter") ?? "").toLowerCase();
+  const headings = [...table.tHead.rows[0].cells];
+  const filter = (query.get("filter") ?? "").trim().toLowerCase();
   for (const row of rows) {
-    const text = [...row.cells].slice(0, 3).map((cell) => cell.textContent).join(" ");
-    row.hidden = !text.toLowerCase().includes(filter);
+    const cells = [...row.cells].filter((_, index) => !headings[index].classList.contains("number"));
+    row.hidden = !cells.map((cell) => cell.textContent).join(" ").toLowerCase().includes(filter);
   }
   page.getElementById("no-match").hidden = !filter || rows.some((row) => !row.hidden);
-  const headings = [...table.tHead.rows[0].cells];
   const column = headings.findIndex((heading) => heading.textContent.toLowerCase() === query.get("sort"));
   const descending = query.get("order") === "descending";
   if (column < 0) return;
@@ -46,6 +46,24 @@ document.addEventListener("click", (event) => {
   const order = heading.getAttribute("aria-sort");
   const descending = order ? order === "ascending" : heading.classList.contains("number");
   changeView({ sort: heading.textContent.toLowerCase(), order: descending ? "descending" : "" });
+});
+
+// Another range of versions keeps the table's filter and order.
+function copyView(parameters) {
+  for (const name of ["filter", "sort", "order"]) {
+    if (query.has(name)) parameters.set(name, query.get(name));
+    else parameters.delete(name);
+  }
+  return parameters;
+}
+
+document.addEventListener("click", (event) => {
+  const link = event.target.closest(".range a");
+  if (link) link.search = copyView(new URLSearchParams(link.search));
+});
+
+document.addEventListener("formdata", (event) => {
+  if (!event.target.hasAttribute("action")) copyView(event.formData);
 });
 
 document.addEventListener("input", (event) => {
