@@ -315,7 +315,9 @@ async def test_restored_bit_is_detected_in_a_transaction_of_release_0_3(tmp_path
 
 
 @pytest.mark.parametrize("field", ["mod_revision", "value"])
-async def test_restored_bit_is_detected_in_the_removal_of_a_member(tmp_path, field):
+async def test_restored_bit_is_detected_in_the_removal_of_a_member(tmp_path, monkeypatch, field):
+    # Each member would complete the recorded removal, and so overwrite the key that is tested.
+    monkeypatch.setattr(membership, "remove_selected_member", AsyncMock())
     async with MemberCluster(tmp_path, 3) as cluster:
         for _ in range(2):
             await cluster.write_key(0, "member-removal", b"1")

@@ -2,20 +2,24 @@
 
 import asyncio
 import fcntl
+import itertools
 import os
+import random
 import shutil
 import signal
 import socket
 import subprocess
 import tempfile
 import time
-from contextlib import ExitStack, contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from unittest.mock import patch
 
 import psycopg
 import rattler
 from pyarrow import fs
+
+from fedspectra.coordinator.consortium import LOCAL_PORTS
 
 
 def find_program(name, conda_package):
@@ -38,10 +42,23 @@ def find_program(name, conda_package):
     return cache / name / "bin" / name
 
 
+_FIRST_PORT = 4000
+
+
 def find_free_ports(count):
-    with ExitStack() as sockets:
-        servers = (socket.create_server(("127.0.0.1", 0)) for _ in range(count))
-        return [sockets.enter_context(server).getsockname()[1] for server in servers]
+    """Return unused ports that no other pytest worker, cluster or outgoing connection takes."""
+    worker_index = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
+    worker_count = int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", 1))
+    candidates = range(_FIRST_PORT + worker_index, LOCAL_PORTS.start, worker_count)
+    ports = random.SystemRandom().sample(candidates, len(candidates))
+    return [*itertools.islice(filter(_is_free, ports), count)]
+
+
+def _is_free(port):
+    with suppress(OSError), socket.socket() as probe:
+        probe.bind(("", port))
+        return True
+    return False
 
 
 @contextmanager
