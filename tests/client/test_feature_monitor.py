@@ -1,4 +1,5 @@
 import dataclasses
+from types import SimpleNamespace
 
 import numpy as np
 import polars as pl
@@ -20,12 +21,12 @@ VERSION = ModelVersion(1, Policy(model=ModelSpec(feature_names=())), {}, None)
 DIAGNOSIS = Diagnosis(kind="features", rate=1, first_snapshot=2, evidence={"feature_columns": 4.0})
 
 
-def check_table(directory, table):
+def check_table(directory, table, version=VERSION):
     """Return the messages of a restarted monitor."""
     transfers = table.head(2).select(src="account_id", dst=pl.col("account_id").reverse())
     return (
         FeatureMonitor(directory)
-        .record_snapshot(build_graph(table, transfers), VERSION)
+        .record_snapshot(build_graph(table, transfers), version)
         .list_messages(())
     )
 
@@ -53,6 +54,41 @@ def test_fault_names_its_columns_until_it_is_fixed(tmp_path, columns, expected):
         assert len(messages) == len(expected) and all(map(str.__contains__, messages, expected))
 
     assert check_table(tmp_path, TABLES[4]) == []
+
+
+def test_second_faulty_column_is_reported_and_is_no_baseline(tmp_path):
+    assert check_table(tmp_path, TABLES[0]) == []
+    for table, name in zip(TABLES[1:], ["age", "tenure_days", "tenure_days"], strict=False):
+        (message,) = check_table(tmp_path, table.with_columns(pl.col(name) * 100))
+        assert f'"{name}" has' in message
+    assert check_table(tmp_path, TABLES[4]) == []
+
+
+def test_columns_that_drift_during_a_long_incident_are_no_fault(tmp_path):
+    assert check_table(tmp_path, TABLES[0]) == []
+    for day, table in enumerate(TABLES[1:12]):
+        table = table.with_columns(pl.col("age") * 100, pl.col("tenure_days") * 1.5**day)
+        (message,) = check_table(tmp_path, table)
+        assert '"age" has' in message
+
+
+@pytest.mark.parametrize(
+    "columns",
+    [
+        {"age": pl.col("age") * 100},
+        {"age": pl.when(pl.col("account_id") % 10 == 0).then("age")},
+        {"account_id": pl.col("account_id").shuffle(0)},
+    ],
+)
+def test_incident_outlasts_a_lost_profile_until_a_correction(tmp_path, columns):
+    incident = SimpleNamespace(is_open=True, is_accepted=False, evidence=DIAGNOSIS.evidence)
+    version = dataclasses.replace(VERSION, entry=SimpleNamespace(incidents=[incident]))
+    faulty = TABLES[0].with_columns(**columns)
+    for table in (faulty, faulty.with_columns(pl.col("tenure_days") + 1)):
+        (message,) = check_table(tmp_path, table, version)
+        assert "no profile" in message
+    for table in TABLES[2:4]:
+        assert check_table(tmp_path, table, version) == []
 
 
 def test_weekends_month_ends_and_churn_are_no_fault(tmp_path):
