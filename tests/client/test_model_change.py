@@ -12,6 +12,7 @@ from fedspectra.client.bank import Client
 from fedspectra.client.config import ClientConfig
 from fedspectra.client.current_state import load_scorer
 from fedspectra.client.examples import open_example_store
+from fedspectra.client.scored_graphs import open_latest_snapshot
 from fedspectra.learning import architectures, create_initial_parameters
 from fedspectra.learning.assessment import Verdict
 from fedspectra.learning.network import DefaultNetwork
@@ -184,3 +185,20 @@ async def test_another_network_trains_while_the_previous_one_serves(consortium, 
     await wait_until(has_switched)
     assert max(versions) > sorted(versions)[-2] + 10
     assert np.isfinite(read_latest_scores(client.config.scores_directory)["score"].to_numpy()).all()
+
+
+async def test_bank_with_vanished_accounts_applies_new_features_once_they_return(consortium):
+    model = replace(MODEL, feature_names=(*MODEL.feature_names, "flag"))
+    client, path = consortium.clients["a"], consortium.write_accounts("a", has_flag=True)
+    accounts = pl.read_parquet(path)
+    accounts.head(len(accounts) // 10).write_parquet(path.with_suffix(".tmp"))
+    path.with_suffix(".tmp").replace(path)
+    await wait_until(lambda: client.health.input_problems)
+    for name in "bc":
+        consortium.write_accounts(name, has_flag=True)
+    await consortium.operator.set_policy(replace(POLICY, model=model))
+    await consortium.wait_for_manifest(lambda manifest: manifest.policy.model == model)
+    await wait_until(lambda: "table shrank" in (client.health.model_problem or ""))
+    assert open_latest_snapshot(client.config.state_directory).account_count == len(accounts)
+    consortium.write_accounts("a", has_flag=True)
+    await consortium.wait_for_manifest(lambda manifest: count_trained(manifest) == 3)

@@ -31,6 +31,8 @@ class ModelReadiness:
         self._unusable_model: ModelSpec | None = None
         self._checks: dict[tuple[str, ...], tuple[object, str | None]] = {}
         """By added features: the parts that they were read from, and the error."""
+        self._accounts_problem: str | None = None
+        """Why the accounts cannot be read again with other features."""
         self.ready_proposal: int | None = None
         """The `version` of the latest proposal, if the bank is ready for it."""
         self.problem: str | None = None
@@ -38,12 +40,13 @@ class ModelReadiness:
 
     def ingest_files(self, graphs: ScoredGraphs, source: BankSource, latest: ModelVersion) -> None:
         """Ingest `source` into `graphs`, under the `latest` version that the bank has received."""
-        stored = graphs.current.graph.feature_names if graphs.current else None
+        stored = graphs.current.graph.feature_names if graphs.current else ()
+        self._accounts_problem = _find_accounts_problem(graphs) if stored else None
         versions = [latest, *self._gate.list_versions(), *filter(None, [self._usable_version])]
         models = dict.fromkeys(each.policy.model for each in versions)
         # With a single model, the ingest itself reports what is missing.
         problems = {
-            each: self._find_problem(each, source, stored or ()) if len(models) > 1 else None
+            each: self._find_problem(each, source, stored) if len(models) > 1 else None
             for each in models
         }
         usable = next((each for each in versions if not problems[each.policy.model]), latest)
@@ -55,10 +58,16 @@ class ModelReadiness:
         names = {
             name: None for each in applied if not problems.get(each) for name in each.feature_names
         }
+        if self._accounts_problem and names.keys() <= {*stored}:
+            names = dict.fromkeys(stored)  # Under other features, no stored account could stay.
         try:
             graphs.ingest_snapshot(source, self.substitute_model(latest), tuple(names))
         finally:
+            was_blocked = self._accounts_problem is not None and usable is not latest
+            self._accounts_problem = _find_accounts_problem(graphs)
             self._check_proposal(latest, problems[latest.policy.model], source, tuple(names))
+        if was_blocked and self._accounts_problem is None:
+            self.ingest_files(graphs, source, latest)
 
     def substitute_model(self, latest: ModelVersion) -> ModelVersion:
         """Return `latest`, with the model of the last ingest if that is another one."""
@@ -113,4 +122,10 @@ class ModelReadiness:
                 self._checks[added] = parts, None
             except InputError as error:
                 self._checks[added] = parts, str(error)
-        return self._checks[added][1]
+        return self._checks[added][1] or self._accounts_problem
+
+
+def _find_accounts_problem(graphs: ScoredGraphs) -> str | None:
+    """Return why the latest ingest held the accounts table, or set a part of it aside."""
+    problems = (each for each in graphs.store.read_problems() if each.cause != "conflict")
+    return next((each.message for each in problems if each.table == "accounts"), None)

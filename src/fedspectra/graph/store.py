@@ -117,8 +117,8 @@ class GraphStore:
         """Publish the next snapshot, or return None if `source` has nothing new that is usable.
 
         New part files are appended and the oldest ones expire. Any other change to the transfer
-        files, or to the options, gives a full window. An invalid part is set aside, and a
-        table that has mostly vanished keeps its stored rows: see `read_problems`.
+        files, or to an option but the features, gives a full window. An invalid part is set aside,
+        and a table that has mostly vanished keeps its stored rows: see `read_problems`.
         A table without usable files raises `InputError`, unless another table gives a snapshot.
         Each listing is recorded in `arrivals`.
         """
@@ -139,11 +139,14 @@ class GraphStore:
                     graph = self._execute_plan(plan, record)
                     break
                 except (InputError, OSError):
-                    if attempt == _MAX_PLAN_ATTEMPTS or not plan.has_deleted_files():
-                        raise
+                    if attempt < _MAX_PLAN_ATTEMPTS and plan.has_deleted_files():
+                        continue
+                    if record and plan.has_other_options and plan.held_tables:
+                        self._report_problems(plan)
+                    raise
             if is_confirmed:
                 self._confirmation_path.unlink()
-            report_problems(self._problems_path, [*plan.list_problems(), *self._list_conflicts()])
+            self._report_problems(plan)
             for problem in plan.held_tables.values():
                 if graph is None and problem.cause != "shrunken":
                     raise problem.create_error()
@@ -356,7 +359,7 @@ class GraphStore:
                 snapshot=record.layout.snapshot + 1 if record else 1,
                 new_row_start=count_rows([p for p in ingested.transfers if p.key in kept_names]),
             )
-        if record and plan.has_only_compacted_transfers():
+        if record and plan.may_repeat_transfers():
             layout = replace(layout, is_compaction=layout.sum_rows() == record.layout.sum_rows())
         if self._saves_order:
             if not change["transfers"].is_empty:
@@ -367,7 +370,9 @@ class GraphStore:
                 history.save_selection()
         retention = (record.retention if record else Retention()).add_snapshot(
             _list_versions(self._snapshots),
-            removes_rows=is_reread or any(table.expired for table in change.values()),
+            removes_rows=is_reread
+            or plan.has_other_options
+            or any(table.expired for table in change.values()),
             shares_arrays=not is_reread,
         )
         node_count = record.initial_node_count if record and base else layout.node_keys.length
@@ -400,6 +405,9 @@ class GraphStore:
             for table in TABLE_NAMES
             if has_corrections(source, table)
         }
+
+    def _report_problems(self, plan: IngestPlan) -> None:
+        report_problems(self._problems_path, [*plan.list_problems(), *self._list_conflicts()])
 
     def _list_conflicts(self) -> list[InputProblem]:
         record = self._read_latest_record()

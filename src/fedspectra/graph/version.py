@@ -22,7 +22,7 @@ from fedspectra.graph.overlay import AppliedOverlay, find_changed_rows
 from fedspectra.graph.row_summary import classify_times
 from fedspectra.graph.storage.arrays import MemoryStorage
 from fedspectra.graph.storage.labels import LabelRows
-from fedspectra.graph.storage.layout import READER_VERSION, iter_references
+from fedspectra.graph.storage.layout import MIN_CANONICAL_READER_VERSION, iter_references
 from fedspectra.graph.storage.mappings import evict_pages, is_resident
 from fedspectra.graph.storage.snapshot import ENDPOINT_COLUMNS, LoadedSnapshot
 from fedspectra.graph.transfers import (
@@ -164,8 +164,8 @@ class Graph:
 
     @property
     def is_outdated(self) -> bool:
-        """Whether an earlier release read the files, so that the values may differ from today's."""
-        return self.storage.layout.reader_version != READER_VERSION
+        """Whether an earlier release read the files, so that the keys may differ from today's."""
+        return self.storage.layout.reader_version < MIN_CANONICAL_READER_VERSION
 
     def get_column(self, name: Column) -> NDArray[Any]:
         """Return a view of a column of the snapshot's rows, including any that are hidden."""

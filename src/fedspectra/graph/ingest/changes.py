@@ -119,6 +119,16 @@ class TableChange:
 SourceChange = dict[TableName, TableChange]
 
 
+def is_read_alike(table: str, options: str, other_options: str) -> bool:
+    """Return whether two results of `encode_options` give the same rows of `table`."""
+    if options == other_options or table == "accounts" or not (options and other_options):
+        return options == other_options
+    first, second = (
+        msgspec.json.decode(each) | {"features": None} for each in (options, other_options)
+    )
+    return bool(first == second)
+
+
 def has_corrections(source: BankSource, table: TableName) -> bool:
     """Return whether a row of `table` can replace an earlier one, so that their order matters."""
     return table == "labels" or is_merged(source, table)

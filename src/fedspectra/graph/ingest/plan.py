@@ -15,6 +15,7 @@ from fedspectra.graph.ingest.changes import (
     count_rows,
     has_corrections,
     is_merged,
+    is_read_alike,
 )
 from fedspectra.graph.ingest.problems import InputProblem, describe_error
 from fedspectra.graph.ingest.shrinkage import IdCounts, Peak, find_shrinkage, is_superseded_expiry
@@ -45,9 +46,14 @@ class IngestPlan:
     ) -> None:
         self.source = source
         options = encode_options(source)
-        self.ingested = ingested if ingested.options == options else IngestedSource(options)
         self.stored = ingested
         """The latest snapshot's parts, also if it was read under other options."""
+        reusable_parts = (
+            ingested.get_parts(table) if is_read_alike(table, ingested.options, options) else ()
+            for table in TABLE_NAMES
+        )
+        self.ingested = IngestedSource(options, *reusable_parts)
+        """Those of `stored` whose rows are valid under the options of `source`."""
         self.parts: dict[TableName, list[Part]] = {}
         self.invalid_parts: dict[Part, InputProblem] = {}
         self.held_tables: dict[TableName, InputProblem] = {}
@@ -79,11 +85,17 @@ class IngestPlan:
         if previous and previous.source == source:
             self._inherit_problems(previous)
 
+    @property
+    def has_other_options(self) -> bool:
+        return self.ingested.options != self.stored.options
+
     def list_problems(self) -> list[InputProblem]:
         return [*self.held_tables.values(), *self.invalid_parts.values()]
 
-    def has_only_compacted_transfers(self) -> bool:
-        """Return whether there are new files of transfers, and compactions have written all."""
+    def may_repeat_transfers(self) -> bool:
+        """Return whether transfers are read only because of other options, or of compactions."""
+        if not self.ingested.transfers:
+            return True
         stored_keys = {part.key for part in self.stored.transfers}
         new_parts = (part for part in self.parts["transfers"] if part.key not in stored_keys)
         return {part.is_compaction for part in new_parts} == {True}
@@ -104,10 +116,13 @@ class IngestPlan:
         self.invalid_parts[part] = describe_error(table, part, error)
 
     def hold_table(self, problem: InputProblem) -> None:
-        """Keep the stored rows of the problem's table, or raise if there is no stored snapshot."""
-        if self.source.is_final or not self.ingested.transfers:
-            raise problem.create_error()
+        """Keep the stored rows of the problem's table, or raise if no new snapshot can have them.
+
+        The latest snapshot then stays as a whole.
+        """
         self.held_tables[problem.table] = problem
+        if self.source.is_final or not self.ingested.transfers or self._is_stale(problem.table):
+            raise problem.create_error()
 
     def compute_change(self) -> SourceChange:
         """Return what to read and to drop, which is nothing for a held table."""
@@ -133,7 +148,7 @@ class IngestPlan:
         """
         updated = {}
         for table in TABLE_NAMES:
-            before, after = self.ingested.get_parts(table), result.get_parts(table)
+            before, after = self.stored.get_parts(table), result.get_parts(table)
             may_expire = table not in self.shrunken_tables
             peak = peaks.get(table, Peak()).add_size(before, may_expire=may_expire)
             if not before or self.source.is_final:
@@ -172,7 +187,16 @@ class IngestPlan:
             return replace(self.invalid_parts[invalid[0]], path=None)
         if invalid and table == "transfers" and _mixes_exports(change):
             return replace(self.invalid_parts[invalid[0]], path=None)
+        if invalid and self.ingested.transfers and self._is_stale(table):
+            # The stored rows of an invalid part lack the features that the model now needs.
+            stored_keys = {old.key for old in self.stored.get_parts(table) if old.row_count}
+            if lost := [part for part in invalid if part.key in stored_keys]:
+                return replace(self.invalid_parts[lost[0]], path=None)
         return None
+
+    def _is_stale(self, table: TableName) -> bool:
+        """Return whether the stored rows of `table` were read under options that affect it."""
+        return len(self.ingested.get_parts(table)) < len(self.stored.get_parts(table))
 
     def _compare_table(self, table: TableName) -> TableChange:
         ingested = self.ingested.get_parts(table)
@@ -209,7 +233,7 @@ class IngestPlan:
                 }
             held = previous.held_tables.get(table)
             if held and held.cause == "shrunken" and is_unchanged:
-                self.held_tables[table] = held
+                self.hold_table(held)
 
 
 def _mixes_exports(change: TableChange) -> bool:

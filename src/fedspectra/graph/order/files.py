@@ -60,6 +60,8 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
     rules: OrderRules = OrderRules()
     options: str = ""
     """The input options under which the entries were hashed."""
+    reader_version: int = 3
+    """The `READER_VERSION` of the latest ingest that read the whole table."""
     parts: tuple[SavedPart, ...] = ()
     next_part_number: int = 0
     segments: tuple[FrameFile, ...] = ()

@@ -15,8 +15,8 @@ import polars as pl
 from msgspec.structs import replace
 
 from fedspectra.arrays import Int64Array, UInt64Array
-from fedspectra.graph.ingest.batches import LabelBatch
-from fedspectra.graph.ingest.changes import IngestedPart, count_rows
+from fedspectra.graph.ingest.batches import AccountBatch, LabelBatch
+from fedspectra.graph.ingest.changes import IngestedPart, count_rows, is_read_alike
 from fedspectra.graph.order.entries import (
     INHERITED_ARRIVAL,
     IS_PRESENT,
@@ -30,10 +30,11 @@ from fedspectra.graph.order.entries import (
     select_vanished,
 )
 from fedspectra.graph.order.files import HistoryFiles, Manifest, SavedPart
-from fedspectra.graph.order.migration import StoredTable, inherit_entries
+from fedspectra.graph.order.migration import StoredTable, contest_inherited_rows, inherit_entries
 from fedspectra.graph.order.omissions import number_deliveries
 from fedspectra.graph.order.parts import OrderRules, PartOrder, PartPosition
 from fedspectra.graph.order.resolution import resolve_entries
+from fedspectra.graph.storage.layout import READER_VERSION
 
 _ABSENT_ID_SECONDS = 3600
 """How long the values of an id that no part has are remembered. It may have been erased."""
@@ -78,6 +79,7 @@ class RowHistory:
         self.rules, self._table, self._options = rules, table, options
         self._files = HistoryFiles(directory, table)
         self._batches: list[pl.DataFrame] = []
+        self._feature_names: Sequence[str] = ()
         self._unsaved: tuple[Manifest, pl.DataFrame, pl.DataFrame] | None = None
 
     def is_current(self, history_id: str) -> bool:
@@ -96,6 +98,8 @@ class RowHistory:
     def add_batch(self, batch: LabelBatch) -> None:
         """Record the next rows that are read."""
         self._batches.append(describe_rows(batch))
+        if isinstance(batch, AccountBatch):
+            self._feature_names = batch.feature_names
 
     def select_rows(
         self,
@@ -141,6 +145,7 @@ class RowHistory:
             arrival=arrival,
             rules=self.rules,
             options=self._options,
+            reader_version=saved.reader_version if kept else READER_VERSION,
             parts=parts,
             next_part_number=max([saved.next_part_number, *(part.number + 1 for part in parts)]),
             segments=saved.segments if is_local else (),
@@ -223,19 +228,18 @@ class RowHistory:
             earlier = self._files.read_entries(entries["key"].unique())
         elif not saved.history_id:
             earlier, uncertain_parts = inherit_entries(
-                entries, parts, self._files.directory, self._table, stored
+                rows, entries, parts, self._files.directory, self._table, stored
             )
         else:
-            earlier = self._files.read_entries()
+            earlier = contest_inherited_rows(self._files.read_entries(), saved, self._feature_names)
             digests = dict(entries.group_by("part").agg(pl.col("row_hash").bitwise_xor()).rows())
             revisions = {part.number: part.revision for part in parts}
             unchanged = [old for old in saved.parts if revisions.get(old.number) == old.revision]
             if is_rehashed := any(digests.get(old.number, 0) != old.digest for old in unchanged):
                 is_unchanged = is_among("part", [old.number for old in unchanged])
                 earlier = rehash_entries(earlier, rows.filter(is_unchanged))
-            if (is_rehashed or saved.options != self._options) and len(unchanged) < len(
-                saved.parts
-            ):
+            is_rehashed |= not is_read_alike(self._table, saved.options, self._options)
+            if is_rehashed and len(unchanged) < len(saved.parts):
                 uncertain_parts = revisions.keys() - {old.number for old in unchanged}
         entries = add_arrivals(entries, earlier, arrival, int(time.time()))
         if not kept:

@@ -13,7 +13,7 @@ import msgspec
 from fedspectra.graph.row_summary import RowSummary
 from fedspectra.graph.transfers import Direction
 
-READER_VERSION = 3
+READER_VERSION = 4
 """Increase it when the same files can give other values. A store then reads its files again."""
 MIN_SUMMARIZED_READER_VERSION = 2
 """An earlier reader has stored no `parts`, and its key of any text id depends on the spelling."""
@@ -135,7 +135,7 @@ class SnapshotLayout(msgspec.Struct, frozen=True):
     correction_count: int = 0
     """The snapshots since the latest full read that have replaced transfers."""
     is_compaction: bool = False
-    """A table's log has only moved the transfers of the previous snapshot into other files."""
+    """It has the previous snapshot's transfers, from compacted files or under other options."""
 
     def get_orders(self) -> dict[str, OrderLayout]:
         """Return the `order` of each table that has one."""
