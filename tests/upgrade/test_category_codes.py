@@ -11,7 +11,7 @@ import pytest
 from fedspectra.graph.store import GraphStore
 from fedspectra.tables import BankSource
 from tests.support.graph.export_jobs import read_conflict_ids
-from tests.support.upgrade.releases import RELEASES, Release, extract_release
+from tests.support.upgrade.releases import RELEASES, extract_release
 
 INGEST_FILES = """
 import sys
@@ -91,7 +91,7 @@ def test_updated_accounts_keep_their_rows(tmp_path, has_snapshots):
 
 def test_update_that_release_0_4_reverted_is_reported(tmp_path):
     write_updated_bank(tmp_path)
-    ingest_with_release(Release("0.4.0", "e08632dd", 5, 4), tmp_path, account_updates=True)
+    ingest_with_release(RELEASES["0.4.0"], tmp_path, account_updates=True)
     features, conflict_ids = ingest_features(tmp_path, account_updates=True)
     expected = encode_fees(tmp_path / "fresh", EXPORT | UPDATES)
     assert {key for key in expected if features[key] != expected[key]} <= conflict_ids

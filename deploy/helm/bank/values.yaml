@@ -16,5 +16,5 @@ serving:
 storageClassName: null
 stateSize: 200Gi
 resources:
-  requests: {cpu: 4, memory: 16Gi}
+  requests: {cpu: 8, memory: 16Gi}
 nodeSelector: {}

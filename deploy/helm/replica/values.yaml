@@ -12,5 +12,5 @@ serviceType: ClusterIP
 storageClassName: null
 dataSize: 200Gi
 resources:
-  requests: {cpu: 2, memory: 8Gi}
+  requests: {cpu: 4, memory: 8Gi}
 nodeSelector: {}
