@@ -5,7 +5,7 @@ import shutil
 import signal
 import subprocess
 import sys
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 
 import polars as pl
 import pytest
@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from fedspectra.client.examples import open_example_store
 from fedspectra.client.scored_graphs import ScoredGraphs
 from fedspectra.client.scoring.gate import VersionGate
+from fedspectra.client.scoring.gate_files import SelectionError
 from fedspectra.client.standby.directives import load_directives
 from fedspectra.client.standby.snapshots import STANDBY_OFFSET, SnapshotNames
 from fedspectra.client.updates import create_update
@@ -63,8 +64,10 @@ class Machine:
         return examples is not None and examples.find_stored_keys(keys)[0]
 
     def get_pinned_version(self):
-        gate = VersionGate(self.state)
-        return gate.read_revision().pinned and gate.load_serving_version().version
+        with suppress(SelectionError):
+            selection = VersionGate(self.state).load_selection()
+            return selection and selection.is_pinned and selection.model_version.version
+        return None
 
 
 @pytest.fixture

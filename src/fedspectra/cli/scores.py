@@ -162,15 +162,12 @@ def pin_version(
 ) -> None:
     """Score the bank's accounts with one model version, until `unpin-version`."""
     from fedspectra.client.config import load_client_config
-    from fedspectra.client.current_state import select_model
-    from fedspectra.client.scoring.gate import VersionGate
-    from fedspectra.client.standby.directives import record_pin
+    from fedspectra.client.current_state import pin_model
 
     configure_logging(LogFormat.TEXT)
     client_config = load_client_config(config)
     with keep_state_owner(client_config.state_directory, client_config.kit_directory):
-        VersionGate(client_config.state_directory).pin_version(select_model(client_config, version))
-        record_pin(client_config.state_directory, version)
+        pin_model(client_config, version)
     print(f"Pinned model version {version}. Training continues with the latest.")
 
 
@@ -178,14 +175,12 @@ def unpin_version(config: ConfigArgument) -> None:
     """Score the bank's accounts with the latest model version that passes the gate."""
     from fedspectra.client.config import load_client_config
     from fedspectra.client.scoring.gate import VersionGate
-    from fedspectra.client.standby.directives import record_pin
 
     configure_logging(LogFormat.TEXT)
     client_config = load_client_config(config)
     with keep_state_owner(client_config.state_directory, client_config.kit_directory):
-        pinned = VersionGate(client_config.state_directory).unpin_version()
-        record_pin(client_config.state_directory, None)
-    print(f"Unpinned model version {pinned.version}." if pinned else "No version is pinned.")
+        version = VersionGate(client_config.state_directory).unpin_version()
+    print("No version is pinned." if version is None else f"Unpinned model version {version}.")
 
 
 @contextmanager

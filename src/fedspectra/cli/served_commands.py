@@ -137,6 +137,8 @@ def _answer_command(
             return None
     config, health = load_client_config(command.config_path), Health.load(state_directory)
     state, problems = follower.refresh_state(), health.list_problems()
+    if state.selection_problem:
+        return None
     try:
         if isinstance(command, ExplainCommand):
             explanation = explain_score(

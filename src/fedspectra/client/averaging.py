@@ -4,10 +4,12 @@ import logging
 from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import replace
+from pathlib import Path
 
 import numpy as np
 
 from fedspectra.client.downloads import Download, VersionClient
+from fedspectra.client.lineage import LineageTracker
 from fedspectra.protocol.errors import UnavailableError
 from fedspectra.protocol.tensors import Tensors
 from fedspectra.protocol.update import ModelVersion
@@ -41,12 +43,15 @@ def average_parameters(versions: Sequence[Tensors]) -> Tensors:
 class VersionAverager:
     """Keeps the recent versions that a bank has received, and downloads those that it missed."""
 
-    def __init__(self, versions: VersionClient) -> None:
-        self._versions = versions
+    def __init__(self, versions: VersionClient, state_directory: Path) -> None:
+        self._versions, self._lineages = versions, LineageTracker(versions, state_directory)
         self._downloads: dict[int, Download] = {}
 
-    async def add_average(self, latest: Download) -> ModelVersion:
-        """Return the version of `latest` with the fields that the recent versions give."""
+    async def add_average(self, latest: Download, timeout: float | None = None) -> ModelVersion:
+        """Return the version of `latest` with the fields that its ancestors give.
+
+        A request that its lineage needs raises `UnavailableError` after `timeout` seconds.
+        """
         known, recent = self._downloads | {latest.model_version.version: latest}, {}
         for version in list_averaged_versions(latest.model_version.version):
             try:
@@ -60,19 +65,24 @@ class VersionAverager:
         auprcs = tuple(
             filter(None, (each.known.header.validation.auprc for each in recent.values()))
         )
-        first_version, rollback_version = min(recent), 0
-        if (header := recent[first_version].known.header).origin == "rollback":
-            with suppress(RejectedError, UnavailableError):
-                version = first_version - 1
-                recent[version] = known.get(version) or await self._download_version(version)
-                # A change of the policy is a rollback to the parent's model.
-                if recent[version].known.header.model_digest != header.model_digest:
-                    rollback_version = first_version
+        header, trained_with = latest.known.header, None
+        lineage = await self._lineages.get_lineage(header, timeout)
+        if header.origin in ("rollback", "restore") and lineage.trained_version != header.version:
+            with suppress(RejectedError):  # A restore may have lost that version.
+                trained = known.get(lineage.trained_version)
+                trained = trained or await self._versions.download_version(
+                    lineage.trained_version, timeout, needs_entry=False
+                )
+                trained_with = trained.model_version.policy.training
+                recent[lineage.trained_version] = trained
         self._downloads = recent
         return replace(
             latest.model_version,
             averaged_parameters=average,
-            rollback_version=rollback_version,
+            rollback_version=lineage.rollback_version,
+            network_version=lineage.network_version,
+            trained_round_count=lineage.trained_round_count,
+            trained_with=trained_with,
             published_auprcs=auprcs,
         )
 

@@ -157,7 +157,7 @@ class Client:
                         tasks.create_task(self._steps.run_loop("directives", run_exchange))
                         renew = partial(follow_renewals, self.config, participant, self.health)
                         tasks.create_task(self._steps.run_loop("renewal", renew))
-                    scoring = ScoringLoops(self.config.state_directory, self._steps, self.health)
+                    scoring = ScoringLoops(self.config, self._steps, self.health)
                     if self.poll_interval or self._publisher:
                         select_versions = partial(
                             scoring.select_versions, self.graphs, lambda: self._model_version

@@ -3,6 +3,7 @@
 import logging
 import time
 from dataclasses import replace
+from functools import partial
 
 from fedspectra.client.config import ClientConfig
 from fedspectra.client.health import Health
@@ -13,7 +14,7 @@ from fedspectra.client.repairs import Repairer
 from fedspectra.client.scored_graphs import ScoredGraph, ScoredGraphs
 from fedspectra.client.scoring.gate import VersionGate
 from fedspectra.client.scoring.scorer import AccountScorer
-from fedspectra.protocol.errors import UnavailableError
+from fedspectra.protocol.errors import ConfigurationError, UnavailableError
 from fedspectra.protocol.update import ModelVersion
 from fedspectra.system.locks import try_lock_state
 
@@ -35,7 +36,8 @@ def load_scorer(
     directory = config.state_directory
     with try_lock_state(directory) as is_owner:
         is_immediate = requested_at is None and not is_owner
-    model_version = VersionGate(directory).load_serving_version() if is_immediate else None
+    gate = VersionGate(directory, partial(fetch_model, config))
+    model_version = gate.load_serving_version() if is_immediate else None
     if model_version and version in (None, model_version.version):
         version = model_version.version
     else:
@@ -43,11 +45,10 @@ def load_scorer(
     requested_at = 0 if is_immediate else requested_at or time.time()
     current, health = load_current_graph(config, model_version, requested_at)
     if version is None:
-        gate = VersionGate(directory)
         selection = gate.select_version(current.graph, current.derived.examples, model_version)
         model_version = selection.model_version
-        if selection.hold_message:
-            logger.warning("%s", selection.hold_message)
+        for message in filter(None, (selection.hold_message, selection.problem)):
+            logger.warning("%s", message)
     return AccountScorer(current.graph, model_version, current.derived.examples, directory), health
 
 
@@ -63,6 +64,16 @@ def select_model(config: ClientConfig, version: int | None = None) -> ModelVersi
             raise
         logger.warning("Using model version %d, saved at the bank: %s", saved.version, error)
         return saved
+
+
+def pin_model(config: ClientConfig, version: int) -> None:
+    """Pin `version`, or raise `ConfigurationError` if the bank cannot score with it."""
+    directory, model_version = config.state_directory, select_model(config, version)
+    if current := ScoredGraphs.open_current(directory):
+        model, readiness = model_version.policy.model, ModelReadiness(directory)
+        if problem := readiness.find_model_problem(model, config.source, current.graph):
+            raise ConfigurationError(f"version {version} cannot be pinned: {problem}")
+    VersionGate(directory).pin_version(model_version)
 
 
 def load_current_graph(

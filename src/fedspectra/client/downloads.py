@@ -127,6 +127,26 @@ class VersionClient:
             )
         return download
 
+    async def fetch_policy(self, header: VersionHeader, timeout: float | None) -> Policy:
+        """Return the policy of the verified `header`."""
+        if header.policy_digest not in self._policies:
+            path = f"/v1/versions/{header.version}/policy"
+            content = (await self.request("GET", path, timeout=timeout)).body
+            _check_digest(content, header.policy_digest, f"the policy of version {header.version}")
+            self._policies[header.policy_digest] = decode_reply(content, Policy)
+        return self._policies[header.policy_digest]
+
+    async def fetch_header(self, digest: Digest, timeout: float | None) -> VersionHeader | None:
+        """Return the header with `digest`, or None if the replicas have lost it."""
+        try:
+            content = (await self.request("GET", f"/v1/blobs/{digest}", timeout=timeout)).body
+        except RejectedError as error:
+            if error.code != "not_found":
+                raise
+            return None
+        _check_digest(content, digest, "an earlier version's header")
+        return decode_reply(content, VersionHeader)
+
     async def download_after_round(self, round_number: int) -> Download:
         """Wait until `round_number` has committed, and return the latest version."""
         return await self._download_next(f"round={round_number}")
@@ -170,14 +190,9 @@ class VersionClient:
         known = KnownVersion.from_signed_header(signed)
         header = known.header
         _check_digest(model, header.model_digest, f"the model of version {header.version}")
-        if header.policy_digest not in self._policies:
-            path = f"/v1/versions/{header.version}/policy"
-            content = (await self.request("GET", path, timeout=timeout)).body
-            _check_digest(content, header.policy_digest, f"the policy of version {header.version}")
-            self._policies[header.policy_digest] = decode_reply(content, Policy)
         model_version = ModelVersion(
             version=header.version,
-            policy=self._policies[header.policy_digest],
+            policy=await self.fetch_policy(header, timeout),
             parameters=decode_tensors(model),
             entry=notice.entry,
         )

@@ -39,7 +39,7 @@ def save_model_version(
 
 
 def load_model_version(state_directory: Path, name: str = _FILE_NAME) -> ModelVersion | None:
-    """Return the version in the file `name`, or None if there is none or it is damaged."""
+    """Return the version in the file `name`, or None if there is none or it is unreadable."""
     path = state_directory / name
     try:
         record = msgspec.msgpack.decode(path.read_bytes(), type=_Record)
@@ -48,7 +48,7 @@ def load_model_version(state_directory: Path, name: str = _FILE_NAME) -> ModelVe
         model_version = msgspec.msgpack.decode(record.metadata, type=ModelVersion)
     except FileNotFoundError:
         return None
-    except msgspec.DecodeError as error:
+    except (msgspec.DecodeError, OSError) as error:
         logger.warning("%s is damaged (%s); continuing without the saved model", path, error)
         return None
     return replace(

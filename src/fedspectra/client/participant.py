@@ -68,7 +68,9 @@ class Participant:
         """The updates that were refused because another one of the bank had been accepted."""
         self._transport = Transport(kit_directory, state_directory=state_directory)
         self._versions = VersionClient(self._transport)
-        self._averager = VersionAverager(self._versions) if averages_versions else None
+        self._averager = (
+            VersionAverager(self._versions, state_directory) if averages_versions else None
+        )
         self._state_directory = state_directory
         self._outbox = Outbox(state_directory)
         self._has_resumed = False
@@ -93,7 +95,8 @@ class Participant:
         self, version: int | None = None, timeout: float | None = _FETCH_TIMEOUT
     ) -> ModelVersion:
         """Return `version`, or the latest version if it is None."""
-        return await self._add_average(await self._versions.download_version(version, timeout))
+        download = await self._versions.download_version(version, timeout)
+        return await self._add_average(download, timeout)
 
     async def post_to_mailbox(self, request: MailboxRequest) -> MailboxReply:
         """Return the mailbox's reply to `request`, or raise `UnavailableError` after a minute."""
@@ -215,10 +218,10 @@ class Participant:
             self._is_yielding = False
         return later
 
-    async def _add_average(self, download: Download) -> ModelVersion:
+    async def _add_average(self, download: Download, timeout: float | None = None) -> ModelVersion:
         if self._averager is None:
             return download.model_version
-        return await self._averager.add_average(download)
+        return await self._averager.add_average(download, timeout)
 
     async def _resume(self, observe_version: Observer | None) -> Download:
         """Deliver the saved update, if there is one, and return the version to train on."""

@@ -18,6 +18,7 @@ from fedspectra.client.participant import Participant
 from fedspectra.client.scored_graphs import ScoredGraphs
 from fedspectra.client.scoring.epochs import EpochStore
 from fedspectra.client.scoring.explanation import Explanation, explain_score
+from fedspectra.client.scoring.gate import VersionGate
 from fedspectra.client.scoring.scorer import AccountScorer, resolve_account_ids
 from fedspectra.graph.permutations import Permutation, find_permutation
 from fedspectra.graph.progress import ProgressLog
@@ -66,14 +67,27 @@ def _get_id_options(graph: Graph) -> TableOptions:
     )
 
 
+def _load_selected_version(state_directory: Path | None) -> ModelVersion:
+    selection = VersionGate(state_directory).load_selection() if state_directory else None
+    if selection is None:
+        raise ConfigurationError(
+            "model_version may be None only with the state_directory of a client that has "
+            "received a version."
+        )
+    if selection.problem:
+        logger.warning("%s", selection.problem)
+    return selection.model_version
+
+
 def _create_scorer(
-    graph: Graph, model_version: ModelVersion, state_directory: Path | None
+    graph: Graph, model_version: ModelVersion | None, state_directory: Path | None
 ) -> tuple[AccountScorer, Permutation | None]:
     """Return the scorer of `graph`, with the bank's labels table, examples, repair and epoch.
 
     Sampling depends on the order of the rows. So if the stored graph has the rows of `graph`, the
     scorer uses that graph, as `predict` does, and the permutation between the two is returned.
     """
+    model_version = model_version or _load_selected_version(state_directory)
     if state_directory is None:
         return AccountScorer(graph, model_version, None), None
     if not state_directory.is_dir():
@@ -95,7 +109,7 @@ def _create_scorer(
 
 def score_accounts(
     graph: Graph,
-    model_version: ModelVersion,
+    model_version: ModelVersion | None,
     state_directory: Path | str | None = None,
     account_ids: Iterable[str | int] | None = None,
 ) -> pl.DataFrame:
@@ -103,7 +117,8 @@ def score_accounts(
 
     `score` is the probability of any class but 0. With more than two classes, `predicted_label` is
     the most probable one. Given the bank's `state_directory`, it uses the labels table, the
-    examples and the repair stored there, and keeps its temporary files there.
+    examples and the repair stored there, and keeps its temporary files there. A `model_version` of
+    None is then the version that scores the bank's accounts: the pinned or the accepted one.
     """
     directory = None if state_directory is None else Path(state_directory)
     with translate_os_errors():
@@ -119,7 +134,7 @@ def score_accounts(
 
 def explain_account(
     graph: Graph,
-    model_version: ModelVersion,
+    model_version: ModelVersion | None,
     account_id: str | int,
     state_directory: Path | str | None = None,
     count: int = 5,

@@ -9,6 +9,7 @@ import msgspec
 from fedspectra.client.model_cache import load_model_version
 from fedspectra.client.scored_graphs import ScoredGraphs
 from fedspectra.client.scoring.gate import VersionGate
+from fedspectra.graph.version import Graph
 from fedspectra.learning.architectures import find_architecture
 from fedspectra.protocol.errors import ConfigurationError, InputError
 from fedspectra.protocol.model import ModelSpec
@@ -84,6 +85,10 @@ class ModelReadiness:
     def can_train(self, latest: ModelVersion) -> bool:
         """Return False if the last ingest has found that the bank cannot apply `latest`."""
         return latest.policy.model != self._unusable_model
+
+    def find_model_problem(self, model: ModelSpec, source: BankSource, graph: Graph) -> str | None:
+        """Return why the bank of `graph` cannot apply `model`, even after an ingest of `source`."""
+        return self._find_problem(model, source, graph.feature_names)
 
     def _check_proposal(
         self, latest: ModelVersion, problem: str | None, source: BankSource, stored: tuple[str, ...]

@@ -23,11 +23,6 @@ def register_architecture(name: str, factory: NetworkFactory) -> None:
         raise ConfigurationError(f"architecture {name!r} is already registered; use another name")
 
 
-def is_installed(name: str) -> bool:
-    """Return whether `find_architecture` knows `name`."""
-    return name in _factories or name in entry_points(group=ENTRY_POINT_GROUP).names
-
-
 def find_architecture(name: str) -> NetworkFactory:
     """Return the registered factory `name`, or load it from an installed package's entry point."""
     if name not in _factories:
@@ -38,5 +33,11 @@ def find_architecture(name: str) -> NetworkFactory:
                 f"architecture {name!r} is not installed; available: {available}. Install the "
                 f"package that declares it in the entry point group {ENTRY_POINT_GROUP!r}."
             )
-        _factories[name] = installed[name].load()
+        try:
+            _factories[name] = installed[name].load()
+        except Exception as error:  # Importing a package can raise any type.
+            raise ConfigurationError(
+                f"architecture {name!r} cannot be imported from {installed[name].value}: "
+                f"{type(error).__name__}: {error}. Install what that package needs."
+            ) from error
     return _factories[name]

@@ -91,7 +91,7 @@ def fit_epoch(
     noise alone would replace many of the top alerts. So each is an exponential moving average that
     continues from the `previous` epoch, unless the model or the data is very different from then.
     """
-    model, training = model_version.policy.model, model_version.policy.training
+    model, training = model_version.policy.model, model_version.adaptation_training
     shared = get_shared_parameters(model_version)
     if previous and not _can_continue(previous, graph, model_version):
         previous = None

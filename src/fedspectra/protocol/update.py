@@ -4,7 +4,7 @@ from dataclasses import dataclass, field
 
 from fedspectra.protocol.disagreement import Disagreement
 from fedspectra.protocol.manifest import Contributor
-from fedspectra.protocol.model import ValidationMetrics
+from fedspectra.protocol.model import TrainingSpec, ValidationMetrics
 from fedspectra.protocol.policy import Policy
 from fedspectra.protocol.signature import ScoreReport
 from fedspectra.protocol.tensors import Tensors
@@ -25,9 +25,19 @@ class ModelVersion:
     averaged_parameters: Tensors = field(default_factory=dict)
     """The mean of `parameters` and those of the versions just before. Scores use it, if present."""
     rollback_version: int = 0
-    """The first of those versions if it returned to an earlier model, and otherwise 0."""
+    """This field and the next two are those of the version's `Lineage`."""
+    network_version: int = 0
+    trained_round_count: int | None = None
+    """None if the lineage is unknown, as in a version that release 0.4 has saved."""
+    trained_with: TrainingSpec | None = None
+    """The settings that have trained `parameters`, if the version only republishes them."""
     published_auprcs: tuple[float, ...] = ()
-    """The validation AUPRCs in the headers of those versions."""
+    """The validation AUPRCs in the headers of the averaged versions."""
+
+    @property
+    def adaptation_training(self) -> TrainingSpec:
+        """The settings that adapt this version to a bank. So a rollback scores as its source."""
+        return self.trained_with or self.policy.training
 
 
 @dataclass(frozen=True)

@@ -2,15 +2,20 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
+from msgspec import structs
 from typer.testing import CliRunner
 
 from fedspectra.cli.main import app
 from fedspectra.client import current_state
+from fedspectra.client.config import ClientConfig
 from fedspectra.client.scoring import gate
 from fedspectra.client.scoring.gate import VersionGate
+from fedspectra.client.scoring.gate_files import SelectionError
 from fedspectra.client.scoring.scorer import AccountScorer
+from fedspectra.client.standby.directives import record_pin
 from fedspectra.graph.build import build_graph
 from fedspectra.learning.assessment import Assessment, Verdict, judge_candidate
+from fedspectra.protocol.errors import ConfigurationError
 from fedspectra.protocol.model import TrainingSpec
 from fedspectra.protocol.policy import Policy
 from fedspectra.protocol.update import ModelVersion
@@ -18,6 +23,7 @@ from tests.support.client.scoring.live_scores import wait_for_scores
 from tests.support.client.scoring.published import read_latest_scores
 from tests.support.client.scoring.publisher import POLICY
 from tests.support.learning.small_banks import (
+    MODEL,
     create_frames,
     create_graph,
     remove_labels,
@@ -127,9 +133,60 @@ def test_pin_overrides_the_gate_and_becomes_its_reference(select_version, tmp_pa
 
     assert select_version(62).model_version.version == 61
     assert VersionGate(tmp_path).load_serving_version().version == 61
-    assert VersionGate(tmp_path).unpin_version().version == 61
+    assert VersionGate(tmp_path).unpin_version() == 61
     assert select_version(63, 0).model_version.version == 63
     assert VersionGate(tmp_path).unpin_version() is None
+
+
+def test_damaged_pin_lets_no_other_version_score_until_it_is_downloaded(
+    select_version, tmp_path, graph
+):
+    pinned, latest = (select_version(each).model_version for each in (3, 4))
+    VersionGate(tmp_path).pin_version(pinned)
+    (tmp_path / "gate" / "pinned.bin").write_bytes(b"damaged")
+
+    with pytest.raises(SelectionError, match="no intact copy of the pinned version 3"):
+        select_version(4)
+
+    VersionGate(tmp_path, {3: pinned}.get).select_version(graph, None, latest)
+    assert VersionGate(tmp_path).load_serving_version().version == 3
+
+
+def test_pin_outlasts_the_loss_of_the_directives(select_version, tmp_path):
+    VersionGate(tmp_path).pin_version(select_version(3).model_version)
+    (tmp_path / "directives.json").unlink()
+    assert select_version(4).model_version.version == 3
+
+
+def test_version_that_the_other_client_has_pinned_and_unpinned_passes(
+    select_version, tmp_path, graph
+):
+    weak = replace(select_version(3, 0).model_version, version=61)
+    select_version(40)
+    for version in (61, None):
+        record_pin(tmp_path, version)
+
+    selection = VersionGate(tmp_path, {61: weak}.get).select_version(
+        graph, None, replace(weak, version=62)
+    )
+
+    assert (selection.model_version.version, selection.hold_message) == (62, None)
+
+
+@pytest.mark.parametrize(
+    ("fields", "message"),
+    [({"feature_names": ("removed",)}, '"removed"'), ({"architecture": "absent"}, "'absent'")],
+)
+def test_pin_of_a_version_that_the_bank_cannot_apply_is_refused(bank, monkeypatch, fields, message):
+    directory, policy = bank.directory / "state", Policy(model=structs.replace(MODEL, **fields))
+    unusable = replace(bank.model_version, policy=policy)
+    monkeypatch.setattr(current_state, "fetch_model", lambda *_: unusable)
+    config = ClientConfig(kit_directory=directory, state_directory=directory, source=bank.source)
+
+    with pytest.raises(ConfigurationError, match=f"cannot be pinned.*{message}"):
+        current_state.pin_model(config, 1)
+
+    assert VersionGate(directory).load_selection() is None
 
 
 @pytest.mark.parametrize(

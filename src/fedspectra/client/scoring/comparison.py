@@ -96,7 +96,7 @@ def compare_models(
 def _train_alone(scorer: AccountScorer) -> Tensors:
     """Return the averaged parameters that a consortium of this one bank would converge to."""
     logger.info("Training a model on this bank alone, for %d rounds", _ROUND_COUNT)
-    model, training = scorer.model_version.policy.model, scorer.model_version.policy.training
+    model, training = scorer.model_version.policy.model, scorer.model_version.adaptation_training
     parameters = create_initial_parameters(model, seed=0)
     momentum = {name: np.zeros_like(values) for name, values in parameters.items()}
     versions: deque[Tensors] = deque(maxlen=len(list_averaged_versions(_ROUND_COUNT)))

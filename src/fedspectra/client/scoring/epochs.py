@@ -114,7 +114,8 @@ class EpochStore:
             write_atomically(self._token_path, secrets.token_hex().encode())
 
     def _get_path(self, model_version: ModelVersion) -> Path:
-        policy = msgspec.json.encode((model_version.policy.model, model_version.policy.training))
+        settings = model_version.policy.model, model_version.adaptation_training
+        policy = msgspec.json.encode(settings)
         digest = compute_digest(policy + encode_tensors(model_version.parameters))
         return self._directory / f"{model_version.version:012}-{digest[:16]}.epoch"
 

@@ -1,42 +1,42 @@
 """Decides which model version scores the bank's accounts, for every process of the bank.
 
-    gate/accepted.bin      the latest version that has passed
-    gate/lowest-loss.bin   the two versions that a new one is compared with
-    gate/most-alerts.bin
-    gate/pinned.bin        the version that the bank has chosen, if any
-
-These are the consortium's parameters, so an erasure need not delete them.
+`select_version` records what has passed, and `load_selection` derives the result from the records:
+the pin, the accepted version and the latest rollback.
 """
 
 import logging
+from collections.abc import Callable
 from contextlib import suppress
-from dataclasses import replace
 from itertools import compress
 from pathlib import Path
 from typing import NamedTuple
 
-import numpy as np
-
-from fedspectra.client.model_cache import load_model_version, save_model_version
+from fedspectra.client.model_cache import load_model_version
 from fedspectra.client.scoring.epochs import EpochStore
+from fedspectra.client.scoring.gate_files import (
+    ACCEPTED,
+    PINNED,
+    REFERENCES,
+    GateFiles,
+    Marker,
+    Revision,
+    SelectionError,
+)
+from fedspectra.client.standby.directives import record_pin
 from fedspectra.graph.version import Graph
 from fedspectra.kernels.threads import use_background_pool
-from fedspectra.learning.architectures import is_installed
+from fedspectra.learning.architectures import find_architecture
 from fedspectra.learning.assessment import Verdict, assess_epochs, judge_candidate
 from fedspectra.learning.examples import Examples
-from fedspectra.protocol.errors import TrainingError
+from fedspectra.protocol.errors import ConfigurationError, FedspectraError, TrainingError
 from fedspectra.protocol.update import ModelVersion
-from fedspectra.system.files import create_directory, read_file_revision, sync_directory
-from fedspectra.system.locks import keep_state_owner
 
 logger = logging.getLogger(__name__)
 
-_ACCEPTED, _PINNED = "accepted.bin", "pinned.bin"
-_REFERENCES = ("lowest-loss.bin", "most-alerts.bin")
 _MIN_VALIDATION_FACTOR = 0.6
 _FIRST_REFERENCE_VERSION = 15
 """The alerts of earlier versions halve and double in healthy training. That also applies to a new
-network for as many versions."""
+network for as many rounds."""
 
 
 class Selection(NamedTuple):
@@ -46,86 +46,222 @@ class Selection(NamedTuple):
     is_pinned: bool = False
     hold_message: str | None = None
     """Why the latest version has not passed, if it has not."""
+    problem: str | None = None
+    """Why this is an earlier version than the selected one. No rollback has withdrawn it."""
 
+    def allows_version(self, version: int) -> bool:
+        """Return whether `version` may go on scoring until `model_version` is ready."""
+        selected = self.model_version
+        first_version = selected.version if self.is_pinned else selected.rollback_version
+        return first_version <= version <= selected.version
 
-class Revision(NamedTuple):
-    """The `read_file_revision` of two of the gate's files."""
+    def is_followed_by(self, version: int) -> bool:
+        """Return whether `version` is the selected one."""
+        return version == self.model_version.version and self.problem is None
 
-    pinned: object
-    accepted: object
+    def check_graph(self, graph: Graph) -> None:
+        """Raise `SelectionError` if `model_version` cannot score `graph`."""
+        if problem := _find_problem(self.model_version, graph):
+            kind = "pinned" if self.is_pinned else "selected"
+            raise SelectionError(
+                f"the {kind} version {self.model_version.version} cannot score: {problem}"
+            )
 
 
 class VersionGate:
-    """The gate of the bank whose state is in `state_directory`. Each thread needs its own."""
+    """The gate of the bank whose state is in `state_directory`. Each thread needs its own.
 
-    def __init__(self, state_directory: Path) -> None:
-        self._state_directory, self._directory = state_directory, state_directory / "gate"
-        self._epochs = EpochStore(state_directory)
-        self._versions: dict[str, tuple[object, ModelVersion | None]] = {}
+    `fetch_version` downloads a version that the bank has missed, or whose copy is damaged.
+    """
+
+    def __init__(
+        self, state_directory: Path, fetch_version: Callable[[int], ModelVersion] | None = None
+    ) -> None:
+        self._state_directory, self._fetch_version = state_directory, fetch_version
+        self._files, self._epochs = GateFiles(state_directory), EpochStore(state_directory)
+        self._predecessor_holds: dict[int, str | None] = {}
 
     def select_version(
         self, graph: Graph, examples: Examples | None, latest: ModelVersion
     ) -> Selection:
-        """Return the pinned version, or else `latest` if it passes, or else the last that did.
+        """Pass `latest` through the gate, and return `load_selection`.
 
         Versions are assessed on the bank's `graph` and its `examples`. Their epochs are stored.
+        Raise `SelectionError` if the selected version is missing or cannot score `graph`.
         """
-        pinned, accepted = (
-            self._load_applicable_version(name, graph) for name in (_PINNED, _ACCEPTED)
-        )
-        if pinned or (accepted and _is_same_version(accepted, latest)):
-            self._epochs.get_epoch(graph, examples, pinned or latest)
-            return Selection(pinned or latest, is_pinned=pinned is not None)
-        if accepted and (not _can_apply(latest, graph) or _is_network_untrained(latest, accepted)):
+        hold_message, is_pinned = None, self._apply_pin(latest)
+        accepted = self._files.load_accepted()
+        # A rollback applies behind a pin, so that its end never brings back a withdrawn version.
+        if not is_pinned or (accepted and accepted.version < latest.rollback_version):
+            with use_background_pool():  # A new part's scores are more urgent.
+                self._accept_missed_version(graph, examples, latest)
+                hold_message = self._offer_version(graph, examples, latest)
+        selection = self.load_selection() or Selection(latest)
+        selection.check_graph(graph)
+        self._epochs.get_epoch(graph, examples, selection.model_version)
+        return selection if selection.is_pinned else selection._replace(hold_message=hold_message)
+
+    def load_selection(self) -> Selection | None:
+        """Return the pinned version, or else the accepted one. A new gate gives the client's saved
+        version, if there is one.
+
+        Raise `SelectionError` if the bank has no copy of a version that may score.
+        """
+        files = self._files
+        with files.lock_files(is_shared=True):
+            if (pinned_number := files.read_pin().version) is not None:
+                if pinned := files.find_version(pinned_number):
+                    return Selection(pinned, is_pinned=True)
+                raise SelectionError(_describe_missing_copy(f"the pinned version {pinned_number}"))
+            marker, accepted = files.read_marker(), files.load_accepted()
+            is_new = not (marker or accepted or files.has_file(ACCEPTED))
+        if is_new:
+            saved = load_model_version(self._state_directory)
+            return Selection(saved) if saved else None
+        if accepted and (marker is None or marker.version <= accepted.version):
             return Selection(accepted)
-        with use_background_pool():  # A new part's scores are more urgent.
-            objection, *are_best = self._judge_version(graph, examples, latest, accepted)
-        if accepted and objection:
-            message = (
-                f"version {latest.version} is held back, and scores stay at version "
-                f"{accepted.version}: {objection}. Tell the consortium's operator. To use it "
-                "anyway, run `fedspectra pin-version`, then `fedspectra unpin-version`."
-            )
-            return Selection(accepted, hold_message=message)
-        if accepted and accepted.policy.model != latest.policy.model:
-            are_best = [True, True]  # The earlier model's features can then leave the graph.
-        try:
-            self._save_version(latest, [*compress(_REFERENCES, are_best), _ACCEPTED])
-        except OSError as error:  # A bank with a full disk still needs its scores.
-            logger.warning("Cannot record that version %d has passed: %s", latest.version, error)
-        return Selection(latest)
+        problem = _describe_missing_copy(
+            f"the selected version {marker.version}" if marker else "the selected version"
+        )
+        if accepted and marker and marker.rollback_version <= accepted.version:
+            return Selection(accepted, problem=problem)
+        raise SelectionError(problem)
 
     def load_serving_version(self) -> ModelVersion | None:
-        """Return the last result of `select_version`, or else the client's saved version."""
-        selected = self._load_version(_PINNED) or self._load_version(_ACCEPTED)
-        return selected or load_model_version(self._state_directory)
+        """Return the version of `load_selection`, or None if that is not the selected one."""
+        with suppress(SelectionError):
+            if (selection := self.load_selection()) and not selection.problem:
+                return selection.model_version
+        return None
 
     def list_versions(self) -> list[ModelVersion]:
         """Return the accepted and the pinned version, if they exist."""
-        return [*filter(None, map(self._load_version, (_ACCEPTED, _PINNED)))]
+        return [*filter(None, (self._files.load_accepted(), self._files.load_version(PINNED)))]
 
     def accept_version(self, model_version: ModelVersion) -> None:
-        """Let `model_version` pass. Later versions are compared with it."""
-        self._save_version(model_version, [*_REFERENCES, _ACCEPTED])
+        """Let `model_version` pass, unless a later one has. It becomes the gate's reference."""
+        self._record_acceptance(model_version, REFERENCES)
 
     def pin_version(self, model_version: ModelVersion) -> None:
         """Select `model_version` until `unpin_version`. Later versions are compared with it."""
-        self._save_version(model_version, [_PINNED])
+        with self._files.lock_files():
+            record_pin(self._state_directory, model_version.version)
+            self._files.save_version(model_version, [PINNED])
 
-    def unpin_version(self) -> ModelVersion | None:
-        """End the pin, and return its version, or None if there was none."""
-        if pinned := self._load_version(_PINNED):
-            self.accept_version(pinned)
-        with suppress(FileNotFoundError):
-            (self._directory / _PINNED).unlink()
-            sync_directory(self._directory)
-        return pinned
+    def unpin_version(self) -> int | None:
+        """End the pin, and return the number of its version, or None if there was none."""
+        with self._files.lock_files():
+            version = None
+            with suppress(SelectionError):
+                version = self._files.read_pin().version
+            record_pin(self._state_directory, None)
+            self._release_pinned_version()
+        return version
+
+    @property
+    def has_pending_versions(self) -> bool:
+        """Whether only this instance has a version, because it could not be stored."""
+        return bool(self._files.pending)
+
+    def save_pending_versions(self) -> None:
+        """Store the selected versions that a full disk has refused, if that is possible now."""
+        with self._files.lock_files(), suppress(OSError, SelectionError):
+            self._files.save_pending()
 
     def read_revision(self) -> Revision:
         """Return values that change with the pinned version and with the accepted one."""
-        return Revision(
-            *(read_file_revision(self._directory / name) for name in (_PINNED, _ACCEPTED))
-        )
+        return self._files.read_revision()
+
+    def _apply_pin(self, latest: ModelVersion) -> bool:
+        """Make the gate's files follow the recorded pin, and return whether there is one."""
+        files = self._files
+        pin, stored = files.read_pin(), files.load_version(PINNED)
+        if pin.version is None and (stored or files.has_file(PINNED)):
+            with files.lock_files():
+                if files.read_pin() == pin:
+                    self._release_pinned_version()
+        elif pin.version is not None and (stored is None or stored.version != pin.version):
+            pinned = self._get_version(pin.version, latest)
+            with files.lock_files():
+                if pinned and files.read_pin() == pin:
+                    files.save_version(pinned, [PINNED])
+        return pin.version is not None
+
+    def _release_pinned_version(self) -> None:
+        """Accept the version of an ended pin, unless it is withdrawn. The caller holds the lock."""
+        pinned, rollback_version = self._files.load_version(PINNED), self._read_rollback_version()
+        if pinned and pinned.version >= rollback_version:
+            self._write_acceptance(pinned, REFERENCES)
+        self._files.delete_pinned()
+
+    def _accept_missed_version(
+        self, graph: Graph, examples: Examples | None, latest: ModelVersion
+    ) -> None:
+        """Accept the last version that passes untested, if the bank has not stored it.
+
+        That is a rollback, a version that was pinned, or the one that the marker names.
+        """
+        accepted, marker = self._files.load_accepted(), self._files.read_marker()
+        versions = [marker.version] if marker else []
+        if accepted or marker:
+            versions += [latest.rollback_version, self._files.read_pin().accepted_version or 0]
+        if versions and (accepted is None or accepted.version < max(versions)):
+            missed = self._get_version(max(versions), latest)
+            if missed and not _find_problem(missed, graph):
+                with suppress(TrainingError):
+                    self._epochs.get_epoch(graph, examples, missed)
+                    self.accept_version(missed)
+
+    def _offer_version(
+        self, graph: Graph, examples: Examples | None, candidate: ModelVersion
+    ) -> str | None:
+        """Accept `candidate` if it passes, or return why it is held back."""
+        accepted = self._files.load_accepted()
+        if accepted and (accepted.version >= candidate.version or _find_problem(candidate, graph)):
+            return None
+        if _is_network_untrained(candidate, accepted):
+            hold_message = self._offer_predecessor(graph, examples, candidate)
+            if (accepted := self._files.load_accepted()) and not _find_problem(accepted, graph):
+                if accepted.version < candidate.rollback_version:  # Neither of the two may score.
+                    with self._files.lock_files():
+                        marker = Marker(candidate.rollback_version, candidate.rollback_version)
+                        self._files.write_marker(max(marker, self._files.read_marker() or marker))
+                return hold_message
+        if accepted and _find_problem(accepted, graph):
+            accepted = None
+        Selection(candidate).check_graph(graph)
+        objection, *are_best = self._judge_version(graph, examples, candidate, accepted)
+        if accepted and objection:
+            return (
+                f"version {candidate.version} is held back, and scores stay at version "
+                f"{accepted.version}: {objection}. Tell the consortium's operator. To use it "
+                "anyway, run `fedspectra pin-version`, then `fedspectra unpin-version`."
+            )
+        if accepted and (
+            accepted.policy.model != candidate.policy.model
+            or accepted.version < candidate.network_version
+        ):
+            are_best = [True, True]  # The earlier model's features can then leave the graph.
+        self._record_acceptance(candidate, (*compress(REFERENCES, are_best),))
+        return None
+
+    def _offer_predecessor(
+        self, graph: Graph, examples: Examples | None, untrained: ModelVersion
+    ) -> str | None:
+        """Offer the last version before the network of `untrained` once, if the bank has missed it.
+
+        Return why that version is held back, if it is.
+        """
+        accepted, version = self._files.load_accepted(), untrained.network_version - 1
+        if accepted and accepted.version >= version:
+            return None
+        holds = self._predecessor_holds
+        if version not in holds and (predecessor := self._get_version(version, untrained)):
+            is_usable = not _find_problem(predecessor, graph)
+            holds[version] = (
+                self._offer_version(graph, examples, predecessor) if is_usable else None
+            )
+        return holds.get(version)
 
     def _judge_version(
         self,
@@ -134,17 +270,20 @@ class VersionGate:
         latest: ModelVersion,
         accepted: ModelVersion | None,
     ) -> Verdict:
-        """Return the verdict on `latest`. An operator's rollback since `accepted` always passes."""
+        """Return the verdict on `latest`. It is never compared with a withdrawn version."""
         try:
             epochs = [self._epochs.get_epoch(graph, examples, latest)]
         except TrainingError as error:
             if accepted is None:
                 raise
             return Verdict(str(error).rstrip("."))
-        if accepted is None or _is_unconditional(latest, accepted):
+        if accepted is None or _is_unconditional(latest, accepted.version):
             return Verdict(None, has_lowest_loss=True, has_most_alerts=True)
         references = [
-            self._load_applicable_version(name, graph) or accepted for name in _REFERENCES
+            each
+            if each and each.version >= latest.rollback_version and not _find_problem(each, graph)
+            else accepted
+            for each in map(self._files.load_version, REFERENCES)
         ]
         is_suspect = _is_suspect(latest, *references)
         references += [accepted] * is_suspect
@@ -156,27 +295,50 @@ class VersionGate:
                 return verdict
         return judge_candidate(candidate, lowest_loss, most_alerts, is_suspect)
 
-    def _load_version(self, name: str) -> ModelVersion | None:
-        revision = read_file_revision(self._directory / name)
-        if name not in self._versions or self._versions[name][0] != revision:
-            self._versions[name] = revision, load_model_version(self._directory, name)
-        return self._versions[name][1]
+    def _get_version(self, version: int, latest: ModelVersion) -> ModelVersion | None:
+        """Return `version` from the bank's copies or from the replicas, or else None."""
+        found = latest if latest.version == version else self._files.find_version(version)
+        if found is None and self._fetch_version:
+            try:
+                return self._fetch_version(version)
+            except FedspectraError as error:
+                logger.warning("Cannot download version %d: %s", version, error)
+        return found
 
-    def _load_applicable_version(self, name: str, graph: Graph) -> ModelVersion | None:
-        model_version = self._load_version(name)
-        return model_version if model_version and _can_apply(model_version, graph) else None
+    def _read_rollback_version(self) -> int:
+        records = self._files.read_marker(), self._files.load_accepted()
+        return max((each.rollback_version for each in records if each), default=0)
 
-    def _save_version(self, model_version: ModelVersion, names: list[str]) -> None:
-        model_version = replace(model_version, entry=None)
-        with keep_state_owner(self._directory, self._state_directory):
-            create_directory(self._directory, 0o700)
-            for name in names:
-                save_model_version(self._directory, model_version, name)
+    def _record_acceptance(self, model_version: ModelVersion, references: tuple[str, ...]) -> None:
+        """Store `model_version` as accepted, unless any process has accepted a later version."""
+        with self._files.lock_files():
+            records = self._files.read_marker(), self._files.load_accepted()
+            if all(each.version <= model_version.version for each in records if each):
+                self._write_acceptance(model_version, references)
+
+    def _write_acceptance(self, model_version: ModelVersion, references: tuple[str, ...]) -> None:
+        rollback_version = max(model_version.rollback_version, self._read_rollback_version())
+        self._files.write_marker(Marker(model_version.version, rollback_version))
+        self._files.save_version(model_version, (ACCEPTED, *references))
 
 
-def _can_apply(model_version: ModelVersion, graph: Graph) -> bool:
-    model = model_version.policy.model
-    return {*model.feature_names} <= {*graph.feature_names} and is_installed(model.architecture)
+def _describe_missing_copy(description: str) -> str:
+    return (
+        f"the state directory has no intact copy of {description}. The client stores one once a "
+        "replica answers and the disk has space."
+    )
+
+
+def _find_problem(model_version: ModelVersion, graph: Graph) -> str | None:
+    """Return why `model_version` cannot score `graph`, if it cannot."""
+    model, stored_names = model_version.policy.model, {*graph.feature_names}
+    try:
+        find_architecture(model.architecture)
+    except ConfigurationError as error:
+        return str(error)
+    if names := [name for name in model.feature_names if name not in stored_names]:
+        return f"the client has not ingested its features {', '.join(names[:5])}."
+    return None
 
 
 def _is_suspect(latest: ModelVersion, lowest_loss: ModelVersion, most_alerts: ModelVersion) -> bool:
@@ -184,21 +346,21 @@ def _is_suspect(latest: ModelVersion, lowest_loss: ModelVersion, most_alerts: Mo
     of `latest` has yet had as many alerts as those with the earlier settings."""
     usual = max(min(each.published_auprcs, default=0) for each in (lowest_loss, most_alerts))
     has_fallen = min(latest.published_auprcs, default=1) < _MIN_VALIDATION_FACTOR * usual
-    return has_fallen or latest.policy.training != most_alerts.policy.training
+    return has_fallen or latest.adaptation_training != most_alerts.adaptation_training
 
 
-def _is_unconditional(latest: ModelVersion, accepted: ModelVersion) -> bool:
-    return accepted.version < max(_FIRST_REFERENCE_VERSION, latest.rollback_version)
+def _is_unconditional(latest: ModelVersion, reference_version: int) -> bool:
+    """Return whether `reference_version` is too early, or withdrawn, to hold `latest` back."""
+    return reference_version < max(_FIRST_REFERENCE_VERSION, latest.rollback_version)
 
 
-def _is_network_untrained(latest: ModelVersion, accepted: ModelVersion) -> bool:
-    """Return whether `latest` has another network, which is too recent to replace `accepted`."""
-    is_new = not latest.policy.model.has_same_network(accepted.policy.model)
-    is_recent = latest.version <= accepted.version + _FIRST_REFERENCE_VERSION
-    return is_new and is_recent and not _is_unconditional(latest, accepted)
+def _is_network_untrained(candidate: ModelVersion, accepted: ModelVersion | None) -> bool:
+    """Return whether `candidate` has a new network, which is too recent to replace a trained one.
 
-
-def _is_same_version(first: ModelVersion, second: ModelVersion) -> bool:
-    return (first.version, first.policy) == (second.version, second.policy) and all(
-        np.array_equal(values, second.parameters[name]) for name, values in first.parameters.items()
+    A rollback to such a network is the operator's choice.
+    """
+    return (
+        candidate.network_version > (accepted.version if accepted else 0)
+        and not _is_unconditional(candidate, candidate.network_version - 1)
+        and (candidate.trained_round_count or 0) < _FIRST_REFERENCE_VERSION
     )

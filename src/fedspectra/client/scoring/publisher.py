@@ -105,6 +105,10 @@ class ScorePublisher:
             offer.is_done.wait(_MAX_OFFER_SECONDS)
             self._offer = None
 
+    def suspend_scoring(self) -> None:
+        """Let no ingest wait for scores, until the next `publish_scores`."""
+        self._model_version = None
+
     def is_due(self, model_version: ModelVersion) -> bool:
         """Return whether `publish_scores` has work to do now."""
         if self._has_offer() or self._is_outdated(model_version):

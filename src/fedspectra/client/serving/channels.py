@@ -35,8 +35,12 @@ class Status(msgspec.Struct, frozen=True):
     """What a worker knows of the state that the threads score."""
 
     state_number: int = 0
-    """It counts the states. 0 means that there is none, because of `problem`."""
+    """It counts the states, from 1."""
     problem: str = "the graph is still being loaded."
+    can_score: bool = False
+    """False, because of `problem`, without a state or if its version must no longer score."""
+    is_ready: bool = False
+    """False also if the state's version is behind the selected one, which cannot be loaded."""
     model_version: int = 0
     graph_version: str = ""
     snapshot: int = 0

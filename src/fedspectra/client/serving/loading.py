@@ -29,7 +29,7 @@ class StateLoader:
         self._metrics, self._problem = metrics, ""
 
     async def follow_state(self) -> NoReturn:
-        """Load each new state. While that fails, the previous one answers."""
+        """Load each new state. While that fails, the previous one answers if its version may."""
         loop, executor = asyncio.get_running_loop(), ThreadPoolExecutor(1, "loading")
         try:
             while True:
@@ -50,7 +50,12 @@ class StateLoader:
             if (problem := str(error) or repr(error)) != self._problem:
                 logger.warning("Cannot load the bank's state: %s", problem)
             self._problem = problem
-            self._pool.report_problem(problem)
+            selection, version = self.follower.selection, self._pool.model_version
+            self._pool.report_problem(
+                problem,
+                can_score=bool(selection and selection.allows_version(version)),
+                is_ready=bool(selection and selection.is_followed_by(version)),
+            )
             return _RETRY_DELAY
         self._problem = ""
         return 0.0 if self._keeper.has_pending_nodes else _POLL_INTERVAL

@@ -62,13 +62,20 @@ class ScoringPool:
         self._predictor: PaymentPredictor | None = None
         self._status = Status()
 
+    @property
+    def model_version(self) -> int:
+        """The number of the version that scores."""
+        return self._status.model_version
+
     def use_state(self, state: ServingState) -> None:
         """Publish the status of `state`, which scores every task that a worker then writes."""
         graph, window, predictor = state.graph, state.window, state.predictor
         is_new = predictor is not self._predictor
         status = Status(
             state_number=self._status.state_number + is_new,
-            problem="",
+            problem=state.selection_problem or "",
+            can_score=True,
+            is_ready=state.selection_problem is None,
             model_version=state.scorer.epoch.version,
             graph_version=graph.version,
             snapshot=graph.snapshot,
@@ -91,9 +98,13 @@ class ScoringPool:
                 self._threads.append(thread)
             self._predictor = predictor
 
-    def report_problem(self, problem: str) -> None:
-        """Tell the workers why there is no new state."""
-        self._write_status(replace(self._status, problem=problem[:_MAX_PROBLEM_LENGTH]))
+    def report_problem(self, problem: str, *, can_score: bool, is_ready: bool) -> None:
+        """Tell the workers why there is no new state, and what that means for the present one."""
+        can_score, problem = can_score and bool(self._threads), problem[:_MAX_PROBLEM_LENGTH]
+        is_ready &= can_score
+        self._write_status(
+            replace(self._status, problem=problem, can_score=can_score, is_ready=is_ready)
+        )
 
     def stop_threads(self) -> None:
         """Wait until the threads have scored the queued tasks and ended."""

@@ -84,7 +84,7 @@ _ERRORS = {
     "401": "A missing or wrong token",
     "404": "An unknown account",
     "413": f"A body of over {MAX_BODY_BYTES} bytes",
-    "503": "Overloaded, or still without a graph or a model version",
+    "503": "Overloaded, or without a graph or a usable model version",
 }
 
 

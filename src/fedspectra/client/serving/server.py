@@ -222,18 +222,18 @@ class ScoreServer:
         return Response(encode(self._registry), headers=headers)
 
     async def _answer_probe(self, request: Request) -> Response:
-        if request.path == "/readyz":
-            self._get_status()
+        if request.path == "/readyz" and not (status := self._channels.read_status()).is_ready:
+            raise UnavailableError(status.problem)
         return Response(b"ok\n", headers=b"Content-Type: text/plain\r\n")
 
     def _get_status(self) -> Status:
-        if (status := self._channels.read_status()).state_number == 0:
+        if not (status := self._channels.read_status()).can_score:
             raise UnavailableError(status.problem)
         return status
 
     def _get_reply_field(self, name: str) -> float:
         status = self._channels.read_status()
-        value = status.describe_reply()[name] if status.state_number else None
+        value = status.describe_reply()[name] if status.can_score else None
         return math.nan if value is None else float(value)
 
     def _send_scores(self, reply: schema.Reply, payment: Payment | None = None) -> Response:

@@ -12,7 +12,8 @@ from fedspectra.client.account_keys import compute_requested_keys
 from fedspectra.client.health import Health
 from fedspectra.client.scored_graphs import ScoredGraphs
 from fedspectra.client.scoring.epochs import EpochStore
-from fedspectra.client.scoring.gate import VersionGate
+from fedspectra.client.scoring.gate import Selection, VersionGate
+from fedspectra.client.scoring.gate_files import SelectionError
 from fedspectra.client.scoring.scorer import AccountScorer
 from fedspectra.graph.version import Graph
 from fedspectra.learning.payments import PaymentPredictor
@@ -35,6 +36,8 @@ class ServingState:
     """It is another after each erasure."""
     delivered_at: float | None = None
     """The Unix time of the newest transfer file, if it is known."""
+    selection_problem: str | None = None
+    """Why the version is an earlier one than the bank has selected."""
 
 
 class StateFollower:
@@ -48,8 +51,11 @@ class StateFollower:
         self._epochs, self._gate = EpochStore(state_directory), VersionGate(state_directory)
         self._graphs: ScoredGraphs | None = None
         self._revision: object = None
+        self._gate_revision: object = None
         self._lock = threading.Lock()
         self.current: ServingState | None = None
+        self.selection: Selection | None = None
+        """As of the latest refresh, even a failed one. None if no version may score."""
 
     def refresh_state(self) -> ServingState:
         """Load whatever has changed into `current`, which keeps its value if this raises."""
@@ -64,20 +70,31 @@ class StateFollower:
         return graphs is not None and graphs.store.has_ingested(source, state.graph.snapshot)
 
     def _read_latest_state(self) -> ServingState:
+        self._refresh_selection()
         # The health is saved after the graph, so in this order the data is never said to be newer.
         delivered_at = max(Health.load(self._directory).delivery_times, default=None)
         revision = (
             ScoredGraphs.read_revision(self._directory),
-            self._gate.read_revision(),
+            self._gate_revision,
             self._epochs.read_revision(),
         )
         state = self.current if self.current and revision == self._revision else self._load_state()
         self._revision = revision
         return replace(state, delivered_at=delivered_at)
 
+    def _refresh_selection(self) -> None:
+        try:
+            revision = self._gate.read_revision()
+            if self.selection is None or revision != self._gate_revision:
+                self.selection, self._gate_revision = self._gate.load_selection(), revision
+        except (SelectionError, OSError):
+            self.selection = None
+            raise
+
     def _load_state(self) -> ServingState:
-        model_version = self._gate.load_serving_version()
-        if model_version is None or ScoredGraphs.read_revision(self._directory) is None:
+        if (selection := self.selection) is None or ScoredGraphs.read_revision(
+            self._directory
+        ) is None:
             raise UnavailableError(
                 f"{self._directory} has no graph or no model version yet. Run `fedspectra client`."
             )
@@ -88,6 +105,8 @@ class StateFollower:
             self._graphs = None  # The client may have rebuilt the store.
             raise
         graph, examples = current.graph, current.derived.examples
+        selection.check_graph(graph)
+        model_version = selection.model_version
         erasure_token, _ = self._epochs.read_revision()
         epoch = self._epochs.get_epoch(graph, examples, model_version)
         earlier = self.current.scorer if self.current else None
@@ -95,6 +114,7 @@ class StateFollower:
         state = ServingState(
             graph, scorer, PaymentPredictor(scorer.predictor), estimate_window(graph), erasure_token
         )
+        state = replace(state, selection_problem=selection.problem)
         if self.current is None:  # Loads the kernels of the commands.
             rows = np.linspace(0, graph.account_count - 1, _WARM_UP_COUNT, dtype=np.int64)
             scorer.score_rows(rows)

@@ -34,6 +34,8 @@ class Pin(msgspec.Struct, frozen=True, array_like=True):
 
     changed_at: float = 0.0
     version: int | None = None
+    accepted_version: int | None = None
+    """The version of the latest pin that has ended. It passes the gate of both clients."""
 
 
 class Directives(msgspec.Struct, frozen=True, kw_only=True):
@@ -91,7 +93,10 @@ def record_pin(state_directory: Path, version: int | None) -> None:
     """Record that `version` is pinned. It follows every known pin, whatever the clocks say."""
 
     def set_pin(stored: Directives) -> Directives:
-        return replace(stored, pin=Pin(max(time.time(), stored.pin.changed_at + 1e-3), version))
+        changed_at, pin = max(time.time(), stored.pin.changed_at + 1e-3), stored.pin
+        is_ended = version is None and pin.version is not None
+        accepted_version = pin.version if is_ended else pin.accepted_version
+        return replace(stored, pin=Pin(changed_at, version, accepted_version))
 
     update_directives(state_directory, set_pin)
 

@@ -15,10 +15,8 @@ from msgspec.structs import replace
 from fedspectra.client.config import ClientConfig
 from fedspectra.client.health import Health
 from fedspectra.client.participant import Participant
-from fedspectra.client.scoring.gate import VersionGate
 from fedspectra.client.standby.directives import (
     Directives,
-    Pin,
     apply_erasures,
     load_directives,
     update_directives,
@@ -82,24 +80,13 @@ class DirectiveExchange:
             logger.info("Erased %d training examples, as ordered on another machine", count)
         if self._participant.is_standby and merged.conflict_count > local.conflict_count:
             self._participant.yield_rounds()
-        await asyncio.to_thread(update_directives, directory, lambda _: replace(merged, pin=Pin()))
+        await asyncio.to_thread(update_directives, directory, lambda _: merged)
         if merged.is_shared and (limited := _limit_size(merged)) != remote:
             await self._participant.request_record("POST", DIRECTIVES_PATH, self._encrypt(limited))
         if merged.pin != local.pin:
-            await self._apply_pin(merged.pin)
+            version = merged.pin.version
+            logger.info("The pinned version is %s, as ordered on another machine", version)
         self._exchanged = merged
-
-    async def _apply_pin(self, pin: Pin) -> None:
-        gate = VersionGate(directory := self._config.state_directory)
-        pinned = None if pin.version is None else await self._participant.fetch_version(pin.version)
-
-        def set_pin(stored: Directives) -> Directives:
-            if stored.pin.changed_at < pin.changed_at:
-                gate.pin_version(pinned) if pinned else gate.unpin_version()
-                logger.info("The pinned version is %s, as ordered on another machine", pin.version)
-            return Directives(pin=pin)
-
-        await asyncio.to_thread(update_directives, directory, set_pin)
 
     def _encrypt(self, directives: Directives) -> bytes:
         content, nonce = msgspec.json.encode(directives), os.urandom(_NONCE_BYTES)

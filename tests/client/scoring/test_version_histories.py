@@ -1,0 +1,204 @@
+"""Random histories of versions, through which every interface must score with the right one."""
+
+from contextlib import nullcontext, suppress
+from functools import partial
+
+import numpy as np
+import pytest
+from msgspec import structs
+
+from fedspectra.client.averaging import VersionAverager
+from fedspectra.client.config import ClientConfig
+from fedspectra.client.model_cache import save_model_version
+from fedspectra.client.prediction import score_accounts
+from fedspectra.client.scoring import gate
+from fedspectra.client.scoring.gate import VersionGate
+from fedspectra.client.scoring.gate_files import SelectionError
+from fedspectra.client.serving.channels import Channels
+from fedspectra.client.serving.loading import StateLoader
+from fedspectra.client.serving.metrics import SharedMetrics
+from fedspectra.learning import create_initial_parameters
+from fedspectra.learning.assessment import Verdict
+from tests.support.client.scoring.publisher import POLICY
+from tests.support.client.version_chain import VersionChain
+from tests.support.file_limits import limit_file_size
+from tests.support.learning.small_banks import MODEL
+
+UNTRAINED_ROUND_COUNT = 4
+FULL_DISK_FILE_SIZE = 4096
+"""Too little for a version or an epoch."""
+
+
+class History:
+    """The consortium, and the versions that a bank must never score with."""
+
+    def __init__(self, first_lineage_version):
+        parameters = create_initial_parameters(MODEL, 0)
+        self.chain = VersionChain(POLICY, parameters, first_lineage_version)
+        self.faulty_versions, self.is_training_faulty = set(), False
+        self.expected_version = 0
+        """That of a bank without a pin which has seen every version."""
+        for _ in range(2 * UNTRAINED_ROUND_COUNT):
+            self.publish_version("round", None)
+
+    @property
+    def rollback_version(self):
+        return self.chain.lineages[self.chain.latest_version].rollback_version
+
+    def publish_version(self, kind, generator):
+        chain, parent = self.chain, self.chain.latest_version
+        if kind == "rollback":
+            sources = [
+                each
+                for each, lineage in chain.lineages.items()
+                if lineage.trained_round_count >= UNTRAINED_ROUND_COUNT
+                and each not in self.faulty_versions
+                and lineage.trained_version != chain.lineages[parent].trained_version
+            ]
+            chain.roll_back(int(generator.choice(sources)))
+            self.is_training_faulty = False
+        elif kind == "policy":
+            chain.set_policy()
+        elif kind == "network":
+            model = structs.replace(MODEL, hidden_size=80 - chain.latest.policy.model.hidden_size)
+            chain.start_network(model, create_initial_parameters(model, parent))
+            self.is_training_faulty = False
+        else:
+            self.is_training_faulty |= kind == "faulty_round"
+            chain.train_round()
+        if self.is_training_faulty:
+            self.faulty_versions.add(chain.latest_version)
+        if self.is_usable(chain.latest_version):
+            self.expected_version = chain.latest_version
+
+    def is_usable(self, version):
+        lineage = self.chain.lineages[version]
+        is_trained = lineage.trained_round_count >= UNTRAINED_ROUND_COUNT
+        return is_trained and version not in self.faulty_versions
+
+    def judge_candidate(self, candidate, lowest_loss, most_alerts, is_suspect):
+        """A withdrawn reference holds back every version, like one whose features leak labels."""
+        first_version = self.chain.lineages[candidate.version].rollback_version
+        is_withdrawn = min(lowest_loss.version, most_alerts.version) < first_version
+        is_held = is_withdrawn or candidate.version in self.faulty_versions
+        return Verdict("it is faulty" if is_held else None)
+
+
+class Processes:
+    """The client and the server of `bank`. Each command starts anew."""
+
+    def __init__(self, bank, history):
+        self.directory, self._history = bank.directory / "state", history
+        self._bank, self._graph = bank, bank.graphs.current.graph
+        self.fetch_version = partial(history.chain.fetch_version, self.directory)
+        config = ClientConfig(
+            kit_directory=bank.directory, state_directory=self.directory, source=bank.source
+        )
+        self._channels = Channels(1)
+        self.loader = StateLoader(config, self._channels, SharedMetrics(1))
+        self.restart_client()
+
+    def restart_client(self):
+        self._gate = VersionGate(self.directory, self.fetch_version)
+        self._averager = VersionAverager(self._history.chain, self.directory)
+
+    def run_client(self):
+        latest = self.fetch_version(averager=self._averager)
+        with suppress(OSError):
+            save_model_version(self.directory, latest)
+        self._gate.save_pending_versions()
+        return self._gate.select_version(self._graph, None, latest)
+
+    def run_predict(self, latest):
+        new_gate = VersionGate(self.directory, self.fetch_version)
+        return new_gate.select_version(self._graph, None, latest)
+
+    def read_server_status(self):
+        self.loader._load_state()
+        return self._channels.read_status()
+
+    def compare_api_with_server(self):
+        scores = score_accounts(self._graph, None, self.directory, [0, 1])["score"]
+        served = self.loader.follower.current.scorer.score_rows(np.arange(2))["score"]
+        np.testing.assert_allclose(scores, served, rtol=1e-5)
+
+
+@pytest.fixture
+def start_processes(bank):
+    started = []
+    yield lambda history: started.append(Processes(bank, history)) or started[-1]
+    for each in started:
+        each.loader._pool.stop_threads()
+
+
+def flip_bit(path):
+    content = bytearray(path.read_bytes())
+    content[len(content) // 2] ^= 1
+    path.write_bytes(content)
+
+
+@pytest.mark.parametrize(
+    ("seed", "first_lineage_version"), [(0, 0), (1, 0), (2, 40), (3, 40), (0, 10**6)]
+)
+def test_every_interface_scores_as_a_bank_that_was_never_offline_or_reports_why_not(
+    start_processes, monkeypatch, seed, first_lineage_version
+):
+    generator = np.random.default_rng([seed, first_lineage_version])
+    history, pinned_version = History(first_lineage_version), None
+    monkeypatch.setattr(gate, "_FIRST_REFERENCE_VERSION", UNTRAINED_ROUND_COUNT)
+    monkeypatch.setattr(gate, "assess_epochs", lambda graph, examples, epochs: [*epochs])
+    monkeypatch.setattr(gate, "judge_candidate", history.judge_candidate)
+    processes = start_processes(history)
+    processes.run_client()
+
+    def check_version(version, is_reported):
+        if pinned_version is not None:
+            assert version == pinned_version
+        else:
+            assert version >= history.rollback_version and history.is_usable(version)
+            assert is_reported or version == history.expected_version
+
+    for _ in range(25):
+        outdated = processes.fetch_version()
+        event = generator.choice(["none", "restart", "pin", "damage"], p=[0.4, 0.25, 0.2, 0.15])
+        if event == "pin" and pinned_version is None:
+            pinned_version = int(generator.integers(1, history.expected_version + 1))
+            pinned_version = pinned_version if history.is_usable(pinned_version) else None
+            if pinned_version is not None:
+                VersionGate(processes.directory).pin_version(
+                    processes.fetch_version(pinned_version)
+                )
+        elif event == "pin":
+            assert VersionGate(processes.directory).unpin_version() == pinned_version
+            pinned_version = None
+        elif event == "damage":
+            flip_bit(generator.choice(sorted(processes.directory.glob("gate/*.bin"))))
+        if event in ("restart", "damage"):
+            processes.restart_client()
+        kinds = ["round", "faulty_round", "policy", "rollback", "network"]
+        for _ in range(generator.choice([1, 1, 3, 12])):  # The client misses all but the last.
+            history.publish_version(
+                generator.choice(kinds, p=[0.7, 0.04, 0.1, 0.1, 0.06]), generator
+            )
+        is_disk_full = generator.random() < 0.25
+
+        with limit_file_size(FULL_DISK_FILE_SIZE) if is_disk_full else nullcontext():
+            first = processes.run_client()
+            slow = processes.run_predict(outdated)  # It has downloaded before the client.
+            selections = [processes.run_client(), processes.run_predict(processes.fetch_version())]
+            status = processes.read_server_status()
+
+        live, is_held = selections[0].model_version.version, selections[0].hold_message is not None
+        check_version(first.model_version.version, first.hold_message is not None)
+        assert [each.model_version.version for each in (slow, *selections)] == [live] * 3
+        check_version(live, is_held)
+        assert status.is_ready or (is_disk_full and status.problem)
+        if status.can_score:
+            check_version(status.model_version, is_held or not status.is_ready)
+        else:
+            with pytest.raises(SelectionError):
+                processes.compare_api_with_server()
+        if status.is_ready:
+            assert status.model_version == live
+        if not is_disk_full:
+            processes.compare_api_with_server()
