@@ -6,6 +6,7 @@ from typing import Annotated
 import typer
 
 from fedspectra.cli.bank import ConfigArgument
+from fedspectra.protocol.errors import StorageError
 from fedspectra.system.locks import keep_state_owner
 
 
@@ -19,8 +20,10 @@ def back_up_bank(
 
     settings = load_client_config(config)
     with keep_state_owner(settings.state_directory, settings.kit_directory):
-        count = write_bank_backup(settings, output)
+        inventory = write_bank_backup(settings, output)
+    count = inventory.example_count
     print(f"Wrote {output} with {count:,} training examples. It lacks the kit's private key.")
+    _reject_damaged_files(settings.state_directory, inventory.damaged_names)
 
 
 def restore_bank(
@@ -34,9 +37,25 @@ def restore_bank(
 ) -> None:
     """Restore the bank's state while its client is stopped. Later erasures and pins still apply."""
     from fedspectra.client.config import load_client_config
-    from fedspectra.client.standby.backup import restore_bank_backup
+    from fedspectra.client.standby.restore import restore_bank_backup
 
     settings = load_client_config(config)
     with keep_state_owner(settings.state_directory, settings.kit_directory):
-        count = restore_bank_backup(settings, backup, replaces_examples=replaces_examples)
-    print(f"Restored {count:,} training examples. The client reads the input again at its start.")
+        inventory = restore_bank_backup(settings, backup, replaces_examples=replaces_examples)
+    count = inventory.example_count
+    print(f"Restored {backup}. The state has {count:,} training examples.")
+    _reject_damaged_files(settings.state_directory, inventory.damaged_names)
+
+
+def _reject_damaged_files(state_directory: Path, names: list[str]) -> None:
+    """Fail if the backup lacks the files `names`, except for examples that were deleted."""
+    paths = [
+        str(state_directory / name)
+        for name in names
+        if (state_directory / name).exists() or not name.startswith("examples/")
+    ]
+    if paths:
+        raise StorageError(
+            f"These files are damaged or missing, and the backup lacks them: {', '.join(paths)}. "
+            "Restore an earlier backup. A damaged file of examples can also be deleted."
+        )

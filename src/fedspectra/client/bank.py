@@ -150,11 +150,14 @@ class Client:
             with unwrap_exception_group():
                 async with self._steps.task_group as tasks:
                     if self.poll_interval:
-                        tasks.create_task(self._poll_files(self.poll_interval))
-                        tasks.create_task(self._report_health(self.poll_interval))
                         exchange = DirectiveExchange(self.config, participant, self._snapshot_names)
                         run_exchange = partial(exchange.run, self.health)
                         tasks.create_task(self._steps.run_loop("directives", run_exchange))
+                        follow_erasures = partial(exchange.follow_erasures, self.health)
+                        tasks.create_task(self._steps.run_loop("erasing", follow_erasures))
+                        await exchange.wait_for_first_exchange()
+                        tasks.create_task(self._poll_files(self.poll_interval))
+                        tasks.create_task(self._report_health(self.poll_interval))
                         renew = partial(follow_renewals, self.config, participant, self.health)
                         tasks.create_task(self._steps.run_loop("renewal", renew))
                     scoring = ScoringLoops(self.config, self._steps, self.health)

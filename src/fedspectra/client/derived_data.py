@@ -6,6 +6,7 @@ from pathlib import Path
 from fedspectra.client.examples import open_example_store, record_examples
 from fedspectra.client.feature_monitor import ColumnFaults, FeatureMonitor
 from fedspectra.client.feed import FeedObserver
+from fedspectra.client.known_header import read_version_time
 from fedspectra.client.loose_keys import LooseKeyResolver
 from fedspectra.graph.version import Graph
 from fedspectra.learning.examples import Examples, ExampleSettings
@@ -40,6 +41,7 @@ class DerivedStores:
         example_settings: ExampleSettings | None = None,
         feed: FeedObserver | None = None,
     ) -> None:
+        self._state_directory = state_directory
         self._stream = StreamStore(state_directory / "stream")
         self._examples = open_example_store(state_directory)
         self.loose_keys = LooseKeyResolver(self._examples)
@@ -69,6 +71,7 @@ class DerivedStores:
             model_version,
             settings,
             lambda graph: self._stream.load_report(graph).feed,
+            read_version_time(self._state_directory),
         )
 
     def record_snapshot(

@@ -4,6 +4,7 @@ import logging
 import math
 from collections.abc import Callable
 from dataclasses import replace
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -13,9 +14,11 @@ from fedspectra.learning.examples import Examples, ExampleSettings, ExampleStore
 from fedspectra.learning.examples.corrections import record_corrections
 from fedspectra.learning.examples.eviction import Interval
 from fedspectra.learning.examples.migration import collect_aliases, migrate_keys
+from fedspectra.learning.window import DAY_SECONDS
 from fedspectra.protocol.evidence import FeedStatus
 from fedspectra.protocol.incident import Incident
 from fedspectra.protocol.update import ModelVersion
+from fedspectra.tables.erasures import load_erasures
 
 logger = logging.getLogger(__name__)
 
@@ -27,7 +30,7 @@ _TIME_RESOLUTION = 300
 
 def open_example_store(state_directory: Path) -> ExampleStore:
     """Return the store of the bank whose state is in `state_directory`, without writing."""
-    return ExampleStore(state_directory / "examples")
+    return ExampleStore(state_directory / "examples", partial(load_erasures, state_directory))
 
 
 def record_examples(
@@ -37,12 +40,14 @@ def record_examples(
     model_version: ModelVersion,
     settings: ExampleSettings | None,
     load_feed: Callable[[Graph], FeedStatus | None],
+    version_time: float | None,
 ) -> Examples:
     """Advance `store` from the snapshot `previous`, if it is available, to `snapshot`.
 
     Only a fixed incident deletes examples, because an operator may still accept an open or revoked
     one. They cannot be rebuilt, so without an onset it deletes only those of its flagged snapshots.
     It keeps those of the snapshots whose feed, which `load_feed` returns, shows it as corrected.
+    `version_time` is the result of `read_version_time`.
     """
     model = model_version.policy.model
     fixed = [
@@ -73,11 +78,15 @@ def record_examples(
         )
         if closed and previous and is_successor and (feed := load_feed(previous)):
             examples = record_corrections(examples, closed, feed.corrections)
-        examples = advance_examples(examples, snapshot, previous, model, closed, settings)
+        now, erasures = store.clock.read_time(examples, version_time), store.load_erasures()
+        examples = advance_examples(
+            examples, snapshot, previous, model, closed, settings, now, erasures
+        )
         aliases = collect_aliases(examples, stored.aliases, snapshot, previous)
         return replace(examples, aliases=aliases)
 
-    return store.update_examples(advance_store).align_with_snapshot(snapshot)
+    retention_seconds = (settings or ExampleSettings()).retention_days * DAY_SECONDS
+    return store.update_examples(advance_store, retention_seconds).align_with_snapshot(snapshot)
 
 
 def exclude_incidents(examples: Examples | None, model_version: ModelVersion) -> Examples | None:

@@ -6,7 +6,7 @@ from pathlib import Path
 import msgspec
 
 from fedspectra.protocol.base import compute_digest
-from fedspectra.protocol.wire import SignedHeader, decode_reply
+from fedspectra.protocol.wire import SignedHeader, VersionHeader, decode_reply
 from fedspectra.system.files import create_directory, write_atomically
 
 logger = logging.getLogger(__name__)
@@ -39,3 +39,12 @@ def load_known_header(state_directory: Path) -> SignedHeader | None:
         logger.warning("%s: checksum mismatch; continuing without the header", path)
         return None
     return decode_reply(content, SignedHeader)
+
+
+def read_version_time(state_directory: Path) -> float | None:
+    """Return the Unix time that the replicas have signed in the header, if there is one.
+
+    It is a second opinion for the bank's clock, which alone must let nothing expire.
+    """
+    signed = load_known_header(state_directory)
+    return decode_reply(signed.header, VersionHeader).committed_at if signed else None

@@ -78,6 +78,8 @@ class Graph:
         """Raw values by account row. NaN is a missing value."""
         self.has_loose_ids = False
         """Whether the snapshot was read under `id_matching = "loose"`. An overlay resets it."""
+        self.delivery_times: dict[str, float] = {}
+        """By name, the Unix time at which each of `transfer_parts` was delivered, if stored."""
         self.options = options or TableOptions()
         """Those under which the snapshot was read."""
         self.node_count = len(self.node_keys)

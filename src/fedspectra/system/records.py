@@ -45,12 +45,10 @@ def read_record(path: Path, record_type: type[T]) -> T | None:
         try:
             if (content := read_irreplaceable_file(each)) is None:
                 continue
-            if content.startswith(_PREFIX[:13]):
+            if content.startswith(_PREFIX[:13]):  # Release 0.4 wrote no checksum.
                 if content != _add_checksum(members := b"{" + content[_PREFIX_LENGTH:]):
                     raise ValueError("checksum mismatch")
                 content = members
-            elif list_record_paths(path)[1].exists():
-                raise ValueError("no checksum")  # Only release 0.4 wrote none, and no copy.
             return msgspec.json.decode(content, type=record_type)
         except ValueError as error:
             causes.append(f"{each} is damaged: {error}")

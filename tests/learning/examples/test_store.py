@@ -2,7 +2,7 @@ import numpy as np
 import pytest
 
 from fedspectra.learning import create_initial_parameters, train_update
-from fedspectra.learning.examples import ExampleStore, advance_examples, store
+from fedspectra.learning.examples import ExampleStore, advance_examples, files
 from fedspectra.protocol.errors import ConfigurationError
 from fedspectra.protocol.model import TrainingSpec
 from fedspectra.protocol.tensors import encode_tensors
@@ -57,8 +57,8 @@ def test_damaged_segment_is_reported_and_the_store_refills(tmp_path, caplog, dam
 def test_later_format_is_refused_and_left_intact(tmp_path, monkeypatch):
     store_examples(tmp_path, day=35)
     paths = set(tmp_path.iterdir())
-    monkeypatch.setattr(store, "FORMAT_VERSION", 0)
-    with pytest.raises(ConfigurationError, match="has format version 3"):
+    monkeypatch.setattr(files, "FORMAT_VERSION", 0)
+    with pytest.raises(ConfigurationError, match="has format version 4"):
         store_examples(tmp_path)
     assert set(tmp_path.iterdir()) == paths
 

@@ -3,7 +3,6 @@
 import hmac
 import logging
 import math
-import os
 import re
 import socket
 import ssl
@@ -25,6 +24,7 @@ from fedspectra.client.serving.channels import NO_ACCOUNT, Channels, Status
 from fedspectra.client.serving.http import Request, Response, create_error_response, serve_http
 from fedspectra.client.serving.ids import IdNormalizer, compute_written_keys
 from fedspectra.client.serving.metrics import SharedMetrics
+from fedspectra.client.serving.reply_log import append_line
 from fedspectra.client.serving.schema import AccountId, AccountScore, Payment
 from fedspectra.client.serving.settings import ServingSettings
 from fedspectra.client.serving.tasks import Task, TaskSender
@@ -249,12 +249,11 @@ class ScoreServer:
         return Response(msgspec.json.encode(reply))
 
     def _append_to_log(self, line: bytes) -> None:
-        """Append `line` to the log, if there is one. Opening it each time lets it be rotated."""
+        """Append `line` to the log, if there is one."""
         if (name := self._settings.log_file) is None:
             return
         try:
-            with open(name, "ab", opener=partial(os.open, mode=0o600)) as file:
-                file.write(line)
+            append_line(Path(name), line)
         except OSError as error:
             raise ConfigurationError(f"serving.log_file {name}: {error.strerror}.") from error
 

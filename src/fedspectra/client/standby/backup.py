@@ -1,115 +1,122 @@
 """One ZIP file of the part of a bank's state that its input cannot rebuild.
 
 bank-backup-1       the bank's name; the file name states the format
-directives.json     the erasures that the other files have seen, and the pin
-examples/, row-order/, spool/, gate/    as in the state directory
+inventory.json      what the stores had when they were opened; release 0.4 wrote none
+directives.json, examples/, row-order/, spool/, gate/    as in the state directory
 """
 
 import fcntl
+import logging
 import os
-import shutil
-import tempfile
 import zipfile
 import zlib
 from collections.abc import Iterator
-from contextlib import contextmanager
-from dataclasses import replace
+from contextlib import contextmanager, suppress
+from datetime import UTC, datetime
 from pathlib import Path
 
+import msgspec
+
 from fedspectra.client.config import ClientConfig
-from fedspectra.client.examples import open_example_store
 from fedspectra.client.standby import directives
+from fedspectra.client.standby.inventory import Inventory
 from fedspectra.protocol.errors import ConfigurationError, StorageError
 from fedspectra.protocol.kit import read_kit
-from fedspectra.system.files import replace_atomically, sync_directory
-from fedspectra.system.locks import try_lock_state
+from fedspectra.system.files import replace_atomically
+from fedspectra.system.records import list_record_paths, read_irreplaceable_file
+from fedspectra.tables.sources.spool import Spool
+
+logger = logging.getLogger(__name__)
 
 _FORMAT_NAME = "bank-backup-1"
-_RESTORED_NAMES = ("examples", "row-order", "spool", "gate")
-_DERIVED_NAMES = ("scores.json", "graphs", "epochs")
+_INVENTORY_NAME = "inventory.json"
+_ARCHIVE_ERRORS = (zipfile.BadZipFile, KeyError, zlib.error, EOFError, ValueError, RuntimeError)
 
 
-def write_bank_backup(config: ClientConfig, path: Path) -> int:
-    """Write the backup to `path`, also beside a running client. Return its number of examples."""
+def write_bank_backup(config: ClientConfig, path: Path) -> Inventory:
+    """Write the intact files to `path`, also beside a running client. Return what the state has.
+
+    Data that only the earlier backup at `path` has is never lost.
+    """
     directory, name = config.state_directory, read_kit(config.kit_directory, "bank").name
     if not (directory / "examples").is_dir():
         raise ConfigurationError(f"{directory} has no state yet. Run `fedspectra client` first.")
     config.check_outside_input(path, "the backup")
     directives.update_directives(directory, lambda _: directives.Directives(is_shared=True))
     with replace_atomically(path) as temporary_path:
-        temporary_path.touch()
-        temporary_path.chmod(0o600)
-        with zipfile.ZipFile(temporary_path, "w", strict_timestamps=False) as archive:
+        with zipfile.ZipFile(temporary_path, "w") as archive:
             archive.writestr(_FORMAT_NAME, name)
-            # First, so that a restore repeats an erasure that comes during the backup.
-            _add_files(archive, directory, directory / directives.FILE_NAME)
-            _add_files(archive, directory, directory / "gate")
-            with _lock_for_reading(directory / "examples"):
-                _add_files(archive, directory, directory / "examples")
-                examples = open_example_store(directory).load_examples()
-            with _lock_for_reading(directory / "graphs" / "write.lock"):
-                _add_files(archive, directory, directory / "row-order")
-            for lock_path in directory.glob("spool/*/lock"):
-                with _lock_for_reading(lock_path):
-                    _add_files(archive, directory, lock_path.parent)
-    return examples.count_examples() if examples else 0
+            inventory = _add_stores(archive, directory)
+            archive.writestr(_INVENTORY_NAME, msgspec.json.encode(inventory))
+        with zipfile.ZipFile(temporary_path) as archive:
+            if damaged_name := archive.testzip():
+                raise StorageError(f"{path}: {damaged_name} differs from what was written.")
+        _protect_earlier_backup(path, inventory, directory)
+    return inventory
 
 
-def restore_bank_backup(config: ClientConfig, path: Path, *, replaces_examples: bool) -> int:
-    """Replace the state with the backup at `path`, and return the number of its examples.
-
-    The erasures and the pin that the state directory has recorded since then stay in force. If the
-    process is killed, calling this again with `replaces_examples` completes the restore.
-    """
-    directory = config.state_directory
-    with try_lock_state(directory) as is_owner:
-        if not is_owner:
-            raise ConfigurationError(f"{directory} is in use. Stop the client first.")
-        if (directory / "examples").exists() and not replaces_examples:
-            raise ConfigurationError(
-                f"{directory} already has training examples. Pass --replace to discard them."
-            )
-        for leftover in directory.glob(".restore-*"):
-            shutil.rmtree(leftover)
-        with tempfile.TemporaryDirectory(prefix=".restore-", dir=directory) as name:
-            staging = Path(name)
-            _extract_backup(path, staging, read_kit(config.kit_directory, "bank").name)
-            present, saved = map(directives.load_directives, (directory, staging))
-            if erasures := {*present.erasures} - {*saved.erasures}:
-                directives.apply_erasures(replace(config, state_directory=staging), erasures)
-            os.sync()
-            for each in (*_DERIVED_NAMES, *_RESTORED_NAMES):
-                if each == "gate" and present.pin.changed_at > saved.pin.changed_at:
-                    continue
-                if (directory / each).exists():
-                    (directory / each).rename(staging / f"replaced-{each}")
-                if each in _RESTORED_NAMES and (staging / each).exists():
-                    (staging / each).rename(directory / each)
-            sync_directory(directory)
-            if erasures:  # The source names the spools in the state directory.
-                directives.apply_erasures(config, erasures)
-            directives.update_directives(directory, lambda _: saved)
-    examples = open_example_store(directory).load_examples()
-    return examples.count_examples() if examples else 0
-
-
-def _extract_backup(path: Path, directory: Path, bank_name: str) -> None:
+def extract_backup(path: Path, directory: Path, bank_name: str) -> None:
+    """Write the files of the backup at `path` to `directory`, readable only by their owner."""
     try:
         with zipfile.ZipFile(path) as archive:
             if (name := archive.read(_FORMAT_NAME).decode()) != bank_name:
                 raise ConfigurationError(f"{path} is of the bank {name}, not of {bank_name}.")
             archive.extractall(directory)
-    except (zipfile.BadZipFile, KeyError, zlib.error, EOFError, UnicodeError) as error:
+    except _ARCHIVE_ERRORS as error:
         raise StorageError(f"{path} is damaged, or not from `backup-bank`: {error}") from error
+    for each in directory.rglob("*"):
+        each.chmod(0o700 if each.is_dir() else 0o600)
 
 
-def _add_files(archive: zipfile.ZipFile, state_directory: Path, root: Path) -> None:
-    """Add the file `root`, or those below it. Each is read through one descriptor."""
-    for path in (root, *sorted(root.rglob("*"))):
-        if path.is_file() and not path.name.startswith("."):
-            name = path.relative_to(state_directory).as_posix()
-            with path.open("rb") as source, archive.open(name, "w", force_zip64=True) as target:
-                shutil.copyfileobj(source, target, 1 << 20)
+def _add_stores(archive: zipfile.ZipFile, directory: Path) -> Inventory:
+    """Open each store in `directory` under its lock, and add its intact files."""
+    inventory = Inventory()
+
+    def add_files(*roots: Path) -> None:
+        for path in (each for root in roots for each in (root, *sorted(root.rglob("*")))):
+            name = path.relative_to(directory).as_posix()
+            if (
+                path.is_file()
+                and not path.name.startswith(".")
+                and name not in inventory.damaged_names
+            ):
+                with suppress(ValueError):  # The store has opened without this file.
+                    archive.writestr(name, read_irreplaceable_file(path) or b"")
+
+    # First, so that a restore repeats an erasure that comes during the backup.
+    add_files(*list_record_paths(directory / directives.FILE_NAME), directory / "gate")
+    with _lock_for_reading(directory / "examples"):
+        inventory.add_examples(directory)
+        add_files(directory / "examples")
+    with _lock_for_reading(directory / "graphs" / "write.lock"):
+        inventory.add_row_order(directory)
+        add_files(directory / "row-order")
+    for spool_directory in sorted(directory.glob("spool/*/")):
+        with _lock_for_reading(spool_directory / "lock"):
+            inventory.add_spool(Spool(spool_directory))
+            add_files(spool_directory)
+    return inventory
+
+
+def _protect_earlier_backup(path: Path, inventory: Inventory, directory: Path) -> None:
+    """Refuse to replace the backup at `path`, or keep it, if it has what `inventory` lacks."""
+    names, earlier = [], Inventory()
+    with suppress(FileNotFoundError, *_ARCHIVE_ERRORS), zipfile.ZipFile(path) as archive:
+        names = archive.namelist()
+        earlier = msgspec.json.decode(archive.read(_INVENTORY_NAME), type=Inventory)
+    if lost_names := sorted({*names} & {*inventory.damaged_names}):
+        raise StorageError(
+            f"{directory / lost_names[0]} is damaged or missing, so {path}, which has it, is not "
+            "replaced. Run `fedspectra restore-bank` with it, or back up to another file."
+        )
+    if store_names := inventory.list_missing_stores(earlier):
+        kept_path = path.with_stem(f"{path.stem}-before-{datetime.now(UTC):%Y%m%dT%H%M%S%f}")
+        path.rename(kept_path)
+        logger.warning(
+            "The earlier backup is kept as %s, because it has data that %s lacks.",
+            kept_path,
+            directory / store_names[0],
+        )
 
 
 @contextmanager

@@ -2,31 +2,22 @@
 
 import fcntl
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
+from datetime import UTC, datetime
 from pathlib import Path
 
 import msgspec
-import numpy as np
 from msgspec.structs import replace
 
-from fedspectra.arrays import UInt64Array
-from fedspectra.client.config import ClientConfig
-from fedspectra.client.examples import open_example_store
-from fedspectra.client.scoring.epochs import EpochStore
-from fedspectra.protocol.errors import StorageError
-from fedspectra.system.files import create_directory, write_atomically
-from fedspectra.tables.listing import erase_spooled_rows
+from fedspectra.protocol.bank_records import MAX_DIRECTIVES_BYTES
+from fedspectra.system.files import create_directory
+from fedspectra.system.records import has_equal_copies, write_record
+from fedspectra.tables.erasures import FILE_NAME as FILE_NAME
+from fedspectra.tables.erasures import Erasure, compact_erasure, read_directives_file
 
-FILE_NAME = "directives.json"
+PADDING_BYTES = 1024
+"""The replicas see the size of the directives only in multiples of this."""
 _ERASURE_LIFETIME = 366 * 86_400
-
-
-class Erasure(msgspec.Struct, frozen=True, order=True, array_like=True):
-    """One `erase` command: its Unix time, and the uint64 keys of its ids under each matching."""
-
-    erased_at: float
-    keys: bytes
-    loose_keys: bytes
 
 
 class Pin(msgspec.Struct, frozen=True, array_like=True):
@@ -50,10 +41,14 @@ class Directives(msgspec.Struct, frozen=True, kw_only=True):
     conflict_count: int = 0
     """Rises when the primary's update is refused for another's, which makes a standby yield."""
 
-    def merge_directives(self, other: "Directives") -> "Directives":
-        """Return the union with `other`, without the erasures of over a year ago."""
-        oldest = time.time() - _ERASURE_LIFETIME
-        erasures = {each for each in self.erasures + other.erasures if each.erased_at > oldest}
+    def merge_directives(self, other: "Directives", confirmed_time: float = 0.0) -> "Directives":
+        """Return the union with `other`, without erasures of a year before `confirmed_time`."""
+        oldest = confirmed_time - _ERASURE_LIFETIME
+        erasures = {
+            compact_erasure(each)
+            for each in self.erasures + other.erasures
+            if each.erased_at > oldest
+        }
         return Directives(
             erasures=tuple(sorted(erasures)),
             pin=max(self.pin, other.pin, key=lambda pin: pin.changed_at),
@@ -62,30 +57,43 @@ class Directives(msgspec.Struct, frozen=True, kw_only=True):
             conflict_count=max(self.conflict_count, other.conflict_count),
         )
 
+    def select_shared_erasures(self) -> tuple[Erasure, ...]:
+        """Return the erasures that fit the replicas' limit. Newer ones are chosen first."""
+        erasures, remaining = [], MAX_DIRECTIVES_BYTES - 2 * PADDING_BYTES
+        for erasure in reversed(self.erasures):
+            if (size := len(msgspec.json.encode(erasure)) + 1) <= remaining:
+                erasures.append(erasure)
+                remaining -= size
+        return tuple(reversed(erasures))
+
+    def describe_unshared_erasures(self) -> str | None:
+        """Return a warning about the erasures that exceed the replicas' limit, if there are any."""
+        if not (unshared := sorted({*self.erasures} - {*self.select_shared_erasures()})):
+            return None
+        first, last = (f"{datetime.fromtimestamp(unshared[i].erased_at, UTC):%F}" for i in (0, -1))
+        return (
+            f"{len(unshared):,} of the recorded erasures, from {first} to {last}, exceed the "
+            "replicas' limit of about 95,000 ids. They hold on this machine and in its later "
+            "backups. Repeat them on a standby that lacks them, and make a new backup."
+        )
+
 
 def load_directives(state_directory: Path) -> Directives:
-    """Return the directives that have been applied to `state_directory`."""
-    try:
-        return msgspec.json.decode((state_directory / FILE_NAME).read_bytes(), type=Directives)
-    except FileNotFoundError:
-        return Directives()
-    except ValueError as error:
-        raise StorageError(
-            f"{state_directory / FILE_NAME} is damaged: {error}. Delete it, and repeat the "
-            "erasures since the last backup."
-        ) from error
+    """Return the directives that `state_directory` has recorded."""
+    return read_directives_file(state_directory, Directives) or Directives()
 
 
 def update_directives(
-    state_directory: Path, update: Callable[[Directives], Directives]
+    state_directory: Path, update: Callable[[Directives], Directives], confirmed_time: float = 0.0
 ) -> Directives:
     """Merge the result of `update` into the stored directives durably, and return them."""
     create_directory(state_directory, 0o700)
     with (state_directory / "directives.lock").open("a") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
         stored = load_directives(state_directory)
-        if (merged := stored.merge_directives(update(stored))) != stored:
-            write_atomically(state_directory / FILE_NAME, msgspec.json.encode(merged))
+        merged = stored.merge_directives(update(stored), confirmed_time)
+        if merged != stored or not has_equal_copies(state_directory / FILE_NAME):
+            write_record(state_directory / FILE_NAME, merged)
         return merged
 
 
@@ -99,24 +107,3 @@ def record_pin(state_directory: Path, version: int | None) -> None:
         return replace(stored, pin=Pin(changed_at, version, accepted_version))
 
     update_directives(state_directory, set_pin)
-
-
-def create_erasure(keys: UInt64Array, loose_keys: UInt64Array) -> Erasure:
-    """Return the erasure of these account keys, ordered now."""
-    return Erasure(time.time(), keys.tobytes(), loose_keys.tobytes())
-
-
-def apply_erasures(config: ClientConfig, erasures: Iterable[Erasure]) -> tuple[int, dict[str, int]]:
-    """Apply and record the nonempty `erasures`.
-
-    Return the number of deleted examples, and that of deleted rows by the URL of each spool.
-    """
-    erasures, directory = tuple(erasures), config.state_directory
-    keys = np.frombuffer(bytearray().join(each.keys for each in erasures), np.uint64)
-    loose_keys = np.frombuffer(bytearray().join(each.loose_keys for each in erasures), np.uint64)
-    example_count = open_example_store(directory).erase_accounts(keys, loose_keys)
-    row_counts = erase_spooled_rows(config.source, keys)
-    if directory.is_dir():
-        EpochStore(directory).erase_epochs()
-        update_directives(directory, lambda _: Directives(erasures=erasures))
-    return example_count, {str(url): count for url, count in row_counts.items()}

@@ -2,9 +2,11 @@
 
 import asyncio
 import logging
+import math
 import os
 import random
 import time
+from contextlib import suppress
 from typing import NoReturn
 
 import msgspec
@@ -13,17 +15,20 @@ from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from msgspec.structs import replace
 
 from fedspectra.client.config import ClientConfig
+from fedspectra.client.erasures import ErasureResult, apply_erasures, lock_erasures
 from fedspectra.client.health import Health
+from fedspectra.client.known_header import read_version_time
 from fedspectra.client.participant import Participant
 from fedspectra.client.standby.directives import (
+    PADDING_BYTES,
     Directives,
-    apply_erasures,
     load_directives,
     update_directives,
 )
 from fedspectra.client.standby.snapshots import SnapshotNames
 from fedspectra.pki.keys import derive_secret
-from fedspectra.protocol.bank_records import DIRECTIVES_PATH, MAX_DIRECTIVES_BYTES
+from fedspectra.protocol.bank_records import DIRECTIVES_PATH
+from fedspectra.tables.erasures import Erasure, load_erasures
 
 logger = logging.getLogger(__name__)
 
@@ -31,7 +36,9 @@ _POLL_INTERVAL = 2.0
 _IDLE_ROUND_COUNT = 2
 """The mean number of rounds between the requests of a client that knows of no standby."""
 _NONCE_BYTES = 12
-_PADDING_BYTES = 1024
+_REQUEST_TIMEOUT = 30.0
+_START_TIMEOUT = 3.0
+_ERASURE_RETRY_INTERVAL = 60.0
 
 
 class DirectiveExchange:
@@ -44,17 +51,57 @@ class DirectiveExchange:
         self._cipher = AESGCM(derive_secret(config.kit_directory, "directives"))
         self._reported_conflict_count = 0
         self._exchanged: Directives | None = None
+        self._has_exchanged, self._has_new_erasures = asyncio.Event(), asyncio.Event()
+        self._foreign_erasures: set[Erasure] = set()
+        """Those that came from the replicas, and have not been applied."""
+        self._limit_warning: str | None = None
+
+    async def wait_for_first_exchange(self) -> None:
+        """Wait briefly for the orders of a downtime, so that no ingest precedes them."""
+        with suppress(TimeoutError):
+            await asyncio.wait_for(self._has_exchanged.wait(), _START_TIMEOUT)
+
+    async def follow_erasures(self, health: Health) -> NoReturn:
+        """Apply each recorded erasure, and again until every store has it. It needs no replica."""
+        applied: tuple[Erasure, ...] = ()
+        retry_at = math.inf
+        while True:
+            erasures = await asyncio.to_thread(load_erasures, self._config.state_directory)
+            if erasures != applied or time.monotonic() > retry_at:
+                result, applied = await asyncio.to_thread(self._apply_erasures), erasures
+                if foreign := self._foreign_erasures & {*erasures}:
+                    self._foreign_erasures -= foreign
+                    message = "Erased %d training examples, as ordered on another machine"
+                    logger.info(message, result.example_count)
+                problem = " ".join(result.errors)
+                if problem and problem != health.step_errors.get("erasure"):
+                    logger.error("An erasure is incomplete, and will be tried again: %s", problem)
+                    health.step_errors["erasure"] = problem
+                elif not problem:
+                    health.step_errors.pop("erasure", None)
+                retry_at = time.monotonic() + _ERASURE_RETRY_INTERVAL if problem else math.inf
+            with suppress(TimeoutError):
+                await asyncio.wait_for(self._has_new_erasures.wait(), _POLL_INTERVAL)
+            self._has_new_erasures.clear()
+
+    def _apply_erasures(self) -> ErasureResult:
+        with lock_erasures(self._config.state_directory):
+            return apply_erasures(self._config)
 
     async def run(self, health: Health) -> NoReturn:
         """Exchange at the start, after each change, and then often if the bank has a standby."""
         exchanged_at, jitter, directory = 0.0, 1.0, self._config.state_directory
         while True:
             self._names.is_shared |= load_directives(directory).has_standby
-            local = await asyncio.to_thread(update_directives, directory, self._add_own_state)
+            now = min(time.time(), read_version_time(directory) or 0.0)
+            local = await asyncio.to_thread(update_directives, directory, self._add_own_state, now)
             due_at = exchanged_at + jitter * _IDLE_ROUND_COUNT * health.rounds.round_interval
             if local.has_standby or local != self._exchanged or time.monotonic() > due_at:
-                await self._exchange_directives(local)
-                exchanged_at, jitter = time.monotonic(), random.uniform(0.5, 1.5)
+                with suppress(TimeoutError):  # The health reports unreachable replicas.
+                    async with asyncio.timeout(_REQUEST_TIMEOUT):
+                        await self._exchange_directives(local, now)
+                    exchanged_at, jitter = time.monotonic(), random.uniform(0.5, 1.5)
+                    self._has_exchanged.set()
             await asyncio.sleep(_POLL_INTERVAL)
 
     def _add_own_state(self, stored: Directives) -> Directives:
@@ -67,30 +114,39 @@ class DirectiveExchange:
         has_conflict = self._reported_conflict_count > count
         return replace(stored, conflict_count=stored.conflict_count + has_conflict)
 
-    async def _exchange_directives(self, local: Directives) -> None:
+    async def _exchange_directives(self, local: Directives, confirmed_time: float) -> None:
         directory = self._config.state_directory
         if (content := await self._participant.request_record("GET", DIRECTIVES_PATH)) is None:
             self._exchanged = local
             return
         remote = self._decrypt(content)
-        merged = local.merge_directives(remote)
+        merged = local.merge_directives(remote, confirmed_time)
         self._names.is_shared |= merged.has_standby
-        if erasures := {*merged.erasures} - {*local.erasures}:
-            count, _ = await asyncio.to_thread(apply_erasures, self._config, erasures)
-            logger.info("Erased %d training examples, as ordered on another machine", count)
+        self._foreign_erasures |= {*merged.erasures} - {*local.erasures}
         if self._participant.is_standby and merged.conflict_count > local.conflict_count:
             self._participant.yield_rounds()
         await asyncio.to_thread(update_directives, directory, lambda _: merged)
-        if merged.is_shared and (limited := _limit_size(merged)) != remote:
-            await self._participant.request_record("POST", DIRECTIVES_PATH, self._encrypt(limited))
+        if self._foreign_erasures:
+            self._has_new_erasures.set()
+        if merged.is_shared:
+            await self._share_directives(merged, remote)
         if merged.pin != local.pin:
             version = merged.pin.version
             logger.info("The pinned version is %s, as ordered on another machine", version)
         self._exchanged = merged
 
+    async def _share_directives(self, merged: Directives, remote: Directives) -> None:
+        if (warning := merged.describe_unshared_erasures()) and warning != self._limit_warning:
+            logger.warning("%s", warning)
+        self._limit_warning = warning
+        limited = replace(merged, erasures=merged.select_shared_erasures())
+        # Release 0.4 sends erasures with repeated keys, which are no reason to send them again.
+        if limited != remote.merge_directives(remote):
+            await self._participant.request_record("POST", DIRECTIVES_PATH, self._encrypt(limited))
+
     def _encrypt(self, directives: Directives) -> bytes:
         content, nonce = msgspec.json.encode(directives), os.urandom(_NONCE_BYTES)
-        padded = content + b" " * (-len(content) % _PADDING_BYTES)
+        padded = content + b" " * (-len(content) % PADDING_BYTES)
         return nonce + self._cipher.encrypt(nonce, padded, None)
 
     def _decrypt(self, content: bytes) -> Directives:
@@ -100,13 +156,3 @@ class DirectiveExchange:
         except (InvalidTag, ValueError):
             return Directives()
         return msgspec.json.decode(plaintext, type=Directives)
-
-
-def _limit_size(directives: Directives) -> Directives:
-    """Return `directives` with the newest erasures that fit the coordinators' limit."""
-    erasures, remaining = [], MAX_DIRECTIVES_BYTES - 2 * _PADDING_BYTES
-    for erasure in reversed(directives.erasures):
-        if (remaining := remaining - len(msgspec.json.encode(erasure)) - 1) < 0:
-            break
-        erasures.append(erasure)
-    return replace(directives, erasures=tuple(reversed(erasures)))

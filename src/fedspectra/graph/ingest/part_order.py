@@ -5,7 +5,7 @@ jobs write their own directories.
 """
 
 from collections.abc import Sequence
-from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from typing import Literal
 
@@ -13,6 +13,7 @@ import msgspec
 
 from fedspectra.graph.ingest.changes import IngestedPart
 from fedspectra.system.files import create_directory, write_atomically
+from fedspectra.system.records import load_disposable_file
 from fedspectra.tables import Part
 
 _FILE_NAME = "transfers.json"
@@ -29,6 +30,18 @@ def save_part_order(directory: Path, parts: Sequence[IngestedPart]) -> None:
     write_atomically(directory / _FILE_NAME, msgspec.json.encode(record))
 
 
+def merge_part_orders(directory: Path, earlier_directory: Path) -> None:
+    """Put the parts that were saved in `earlier_directory` before the others in `directory`."""
+    if earlier_paths := _load_paths(earlier_directory):
+        record = _Record([*dict.fromkeys(earlier_paths + _load_paths(directory))])
+        write_atomically(directory / _FILE_NAME, msgspec.json.encode(record))
+
+
+def _load_paths(directory: Path) -> list[str]:
+    decode = partial(msgspec.json.decode, type=_Record)
+    return record.paths if (record := load_disposable_file(directory / _FILE_NAME, decode)) else []
+
+
 def restore_part_order(
     directory: Path, parts: Sequence[Part], stored: Sequence[IngestedPart]
 ) -> tuple[Part, ...]:
@@ -36,9 +49,7 @@ def restore_part_order(
 
     Any other part follows its predecessor in `parts`.
     """
-    if not (paths := [part.key for part in stored]):
-        with suppress(FileNotFoundError, ValueError):
-            paths = msgspec.json.decode((directory / _FILE_NAME).read_bytes(), type=_Record).paths
+    paths = [part.key for part in stored] or _load_paths(directory)
     saved_indices, index, indices = {path: index for index, path in enumerate(paths)}, -1, {}
     for part in parts:
         indices[part] = index = saved_indices.get(part.key, index)

@@ -23,7 +23,12 @@ from fedspectra.graph.order.entries import create_empty_entries
 from fedspectra.graph.order.parts import OrderRules, PartPosition
 from fedspectra.graph.order.resolution import CONFLICT_SCHEMA
 from fedspectra.protocol.base import compute_digest
-from fedspectra.system.files import create_directory, replace_atomically, write_atomically
+from fedspectra.system.files import (
+    create_directory,
+    is_media_error,
+    replace_atomically,
+    write_atomically,
+)
 
 logger = logging.getLogger(__name__)
 
@@ -83,19 +88,22 @@ class _Envelope(msgspec.Struct):
 class HistoryFiles:
     """The saved history of `table` in `directory`, as it is when this object is created.
 
-    `manifest` is an empty one if the history is absent or damaged.
+    `manifest` is an empty one if the history is absent or `is_damaged`.
     """
 
     def __init__(self, directory: Path, table: str) -> None:
         self.directory, self._table = directory, table
         self._path = directory / f"{table}.json"
-        self.manifest = Manifest()
+        self.manifest, self.is_damaged = Manifest(), False
         self._tables: dict[str, pa.Table] = {}
         # Another error of the file system may be transient, so it must not count as damage.
         try:
             if self._path.exists():
                 self._open_manifest(_decode_manifest(self._path.read_bytes()))
-        except (FileNotFoundError, ValueError) as error:
+        except (OSError, ValueError) as error:
+            if not (isinstance(error, FileNotFoundError | ValueError) or is_media_error(error)):
+                raise
+            self.is_damaged = True
             logger.warning("%s is damaged, so it is created again: %s", self._path, error)
 
     def read_entries(self, keys: pl.Series | None = None) -> pl.DataFrame:
@@ -169,7 +177,11 @@ def _decode_manifest(content: bytes) -> Manifest:
 @lru_cache(maxsize=256)
 def _compute_checksum(path: Path, _changed_ns: int) -> int:
     """Return the hash of the file at `path`. Its inode change time is part of the cache key."""
-    return xxhash.xxh3_64_intdigest(np.memmap(path, mode="r").data)
+    digest = xxhash.xxh3_64()
+    with path.open("rb") as file:  # A bad sector in a memory map would kill the process.
+        while block := file.read(1 << 20):
+            digest.update(block)
+    return digest.intdigest()
 
 
 def _select_keys(segment: pa.Table, keys: pl.Series) -> pa.Table:

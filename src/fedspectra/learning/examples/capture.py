@@ -1,7 +1,6 @@
 """Builds examples from a graph as it was at a cutoff time."""
 
-import time
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any
 
 import numpy as np
@@ -44,6 +43,9 @@ class ExampleSource:
     log: LabelLog
     model: ModelSpec
     recorded_at: float = 0.0
+    captured_at: float = 0.0
+    erased_keys: UInt64Array = field(default_factory=lambda: np.empty(0, np.uint64))
+    """No example may show these accounts."""
 
     def capture_segment(
         self, cutoff: float, case_keys: UInt64Array, cohort_size: int = 0
@@ -70,12 +72,15 @@ class ExampleSource:
         hop_count = construct_model(self.model, seed=0).network.hop_count
         rows = _limit_rows(builder, cases, controls[~np.isin(controls, cases)], hop_count)
         nodes, examples = graph.account_nodes[rows], np.empty(len(rows), EXAMPLE_DTYPE)
-        examples["key"], examples["captured_at"] = graph.node_keys[nodes], time.time()
+        examples["key"], examples["captured_at"] = graph.node_keys[nodes], self.captured_at
         examples["source_time"] = self.recorded_at
         examples["start"], examples["cutoff"] = self.window.start, cutoff
         examples["activity"] = _encode_activity(graph, nodes, Window(self.window.start, cutoff))
         subgraph = sample_subgraph(builder, rows, hop_count).convert_inputs(quantize_inputs)
-        return Segment(examples, _list_evidence(builder, nodes), subgraph, self.model)
+        segment = Segment(examples, _list_evidence(builder, nodes), subgraph, self.model)
+        if len(self.erased_keys):
+            return segment.remove_examples(segment.find_dependent_examples(self.erased_keys))
+        return segment
 
 
 def _limit_rows(

@@ -21,6 +21,7 @@ from fedspectra.arrays import UInt64Array
 from fedspectra.graph.version import Graph
 from fedspectra.learning.bank_labels import read_bank_labels
 from fedspectra.learning.examples.capture import ExampleSource
+from fedspectra.learning.examples.erased_keys import list_erased_keys
 from fedspectra.learning.examples.eviction import (
     Interval,
     find_touched_examples,
@@ -38,6 +39,7 @@ from fedspectra.learning.label_log import (
 from fedspectra.learning.window import DAY_SECONDS
 from fedspectra.protocol.base import Message
 from fedspectra.protocol.model import ModelSpec
+from fedspectra.tables.erasures import Erasure
 
 logger = logging.getLogger(__name__)
 
@@ -61,7 +63,7 @@ class ExampleSettings(Message, frozen=True, kw_only=True):
     label_delay_days: Annotated[float, Meta(gt=0, le=3650)] = DEFAULT_LABEL_DELAY_DAYS
     """The longest usual time from a fraud to its label."""
     retention_days: Annotated[float, Meta(gt=0)] = 365.0
-    """An example is deleted this long after its capture, by the bank's clock."""
+    """An example is deleted this long after its capture."""
 
 
 class Origin(Message, frozen=True):
@@ -70,7 +72,7 @@ class Origin(Message, frozen=True):
     snapshot_id: str
     previous_snapshot_id: str | None
     recorded_at: float
-    """Unix time at which the step began. Its examples have at least this `captured_at`."""
+    """The `RetentionClock` at the step's start. Its examples have at least this `captured_at`."""
     snapshot_times: dict[int, float] = {}
     """The `recorded_at` of the latest snapshots, by number."""
     faulty_periods: dict[int, Interval] = {}
@@ -82,9 +84,9 @@ class Origin(Message, frozen=True):
     """By a closed incident's `started_at`, the half-open ranges of `recorded_at` of the snapshots
     in which the bank had corrected its rows."""
 
-    def advance_to_snapshot(self, graph: Graph, previous: Graph | None) -> "Origin":
-        """Return the origin of the examples of `graph`, whose step begins now."""
-        now, first = time.time(), graph.snapshot - _MAX_SNAPSHOT_COUNT
+    def advance_to_snapshot(self, graph: Graph, previous: Graph | None, now: float) -> "Origin":
+        """Return the origin of the examples of `graph`, whose step begins at `now`."""
+        first = graph.snapshot - _MAX_SNAPSHOT_COUNT
         times = {key: at for key, at in self.snapshot_times.items() if first < key < graph.snapshot}
         previous_id = previous.snapshot_id if previous else None
         times[graph.snapshot] = now
@@ -130,10 +132,7 @@ class Examples:
             loose_keys, loose_at = keys[:0], 0.0
         segments = []
         for each in self.segments:
-            is_erased, is_loose_erased = (
-                each.subgraph.find_dependent_accounts(group) | each.find_examples_showing(group)
-                for group in (keys, loose_keys)
-            )
+            is_erased, is_loose_erased = map(each.find_dependent_examples, (keys, loose_keys))
             is_loose = each.examples["source_time"] <= loose_at
             segments.append(each.remove_examples(is_erased | (is_loose & is_loose_erased)))
         is_erased = np.isin(entries["key"], loose_keys)
@@ -216,18 +215,24 @@ def advance_examples(
     model: ModelSpec,
     incidents: Sequence[Interval] = (),
     settings: ExampleSettings | None = None,
+    now: float | None = None,
+    erasures: Sequence[Erasure] = (),
 ) -> Examples:
     """Return the examples as of the snapshot `graph`. A repeated call captures nothing.
 
     `previous` is the snapshot of `examples`, or None if it is not available. `incidents` are the
     periods in which the bank's transfers were faulty; the examples that they touch are deleted.
+    `now` is the time of a stored `RetentionClock`. No new example shows what `erasures` cover.
     """
+    now = time.time() if now is None else now
     settings, origin = settings or ExampleSettings(), examples.origin or Origin("", None, 0.0)
     if origin.snapshot_id != graph.snapshot_id:
-        origin = origin.advance_to_snapshot(graph, previous)
+        origin = origin.advance_to_snapshot(graph, previous, now)
     log = update_label_log(
         examples.log, graph, previous, model.class_count, settings.label_delay_days
     )
+    if len(erased_keys := list_erased_keys(graph, erasures)):
+        log = replace(log, entries=log.entries[~np.isin(log.entries["key"], erased_keys)])
 
     def create_source(snapshot: Graph, own_log: LabelLog) -> ExampleSource:
         assert own_log.window is not None
@@ -236,7 +241,12 @@ def advance_examples(
         # A snapshot from before a change of the model lacks the added features.
         names = tuple(filter(set(snapshot.feature_names).__contains__, model.feature_names))
         own_model = msgspec.structs.replace(model, feature_names=names)
-        return ExampleSource(snapshot, own_log.window, labels, log, own_model, recorded_at)
+        keys = erased_keys
+        if snapshot is not graph:
+            keys = np.union1d(keys, list_erased_keys(snapshot, erasures))
+        return ExampleSource(
+            snapshot, own_log.window, labels, log, own_model, recorded_at, origin.recorded_at, keys
+        )
 
     segments, cohort_time = list(examples.segments), examples.cohort_time
     if log.window is not None and graph.account_count:
@@ -250,7 +260,7 @@ def advance_examples(
                 is_case = (late["time"] > cutoff) & (late["time"] <= cutoff + log.label_delay)
                 segments.append(source.capture_segment(cutoff, late["key"][is_case], size))
 
-    expiry_time = time.time() - settings.retention_days * DAY_SECONDS
+    expiry_time = min(now, time.time()) - settings.retention_days * DAY_SECONDS
     segments = _report_deletions(
         segments,
         [each.remove_examples(each.examples["captured_at"] < expiry_time) for each in segments],

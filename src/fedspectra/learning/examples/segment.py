@@ -23,8 +23,8 @@ EXAMPLE_DTYPE = np.dtype(
     ]
 )
 """An example shows the account `key` from `start` to `cutoff` in the data's time. `activity` has
-a bit for each 64th of that period with a transfer of the account. `captured_at` is Unix time on the
-bank's clock, and `source_time` is when the snapshot that it shows was recorded, or 0 if that is
+a bit for each 64th of that period with a transfer of the account. `captured_at` is a time of
+`RetentionClock`, and `source_time` is when the snapshot that it shows was recorded, or 0 if that is
 unknown. The example's label is in the label log, so it follows arrivals and corrections.
 """
 EVIDENCE_DTYPE = np.dtype([("example", "<i8"), ("key", "<u8")])
@@ -83,6 +83,10 @@ class Segment:
         evidence["example"] = indices.searchsorted(evidence["example"])
         subgraph = self.subgraph.select_accounts(indices)
         return Segment(self.examples[indices], evidence, subgraph, self.model)
+
+    def find_dependent_examples(self, keys: NDArray[np.uint64]) -> NDArray[np.bool_]:
+        """Return whether each example has the inputs or the fraud label of an account in `keys`."""
+        return self.subgraph.find_dependent_accounts(keys) | self.find_examples_showing(keys)
 
     def find_examples_showing(self, keys: NDArray[np.uint64]) -> NDArray[np.bool_]:
         """Return whether each example's inputs show the fraud label of an account in `keys`."""

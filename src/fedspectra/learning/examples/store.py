@@ -1,173 +1,246 @@
 """The durable copy of a bank's examples, which the input files cannot rebuild.
 
-    index.npz   the label log, the key aliases, and a JSON header that names the segments
-    NAME.npz    one immutable segment
-
-A segment is durable before the index names it, and deleted only after the index no longer does.
-The ZIP container has a checksum for each array.
+A segment is durable before the index names it, and deleted only after a valid index has dropped it.
+Damage to a file costs only its own content. The file is kept, and each read reports it.
 """
 
 import fcntl
-import io
 import logging
 import os
+import secrets
 from collections import defaultdict
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
-from dataclasses import replace
+from dataclasses import dataclass, field, replace
 from pathlib import Path
-from typing import Any
 
 import msgspec
 import numpy as np
-from numpy.typing import NDArray
 
-from fedspectra.arrays import UInt64Array
-from fedspectra.learning.examples.history import Examples, Origin
+from fedspectra.learning.examples.clock import RetentionClock
+from fedspectra.learning.examples.files import (
+    INDEX_NAMES,
+    Arrays,
+    DamagedFile,
+    Header,
+    read_arrays,
+    write_arrays,
+)
+from fedspectra.learning.examples.history import Examples
 from fedspectra.learning.examples.segment import Segment, convert_records
 from fedspectra.learning.label_log import ENTRY_DTYPE, LabelLog
-from fedspectra.learning.window import Window
-from fedspectra.protocol.base import Message
-from fedspectra.protocol.errors import ConfigurationError
 from fedspectra.protocol.model import ModelSpec
-from fedspectra.system.files import create_directory, replace_atomically, sync_directory
+from fedspectra.system.files import create_directory, read_file_revision, sync_directory
+from fedspectra.tables.erasures import Erasure, join_erased_keys
 
 logger = logging.getLogger(__name__)
 
-FORMAT_VERSION = 3
-"""Version 2 lacks `earlier_models`. Version 1 also lacks `origin`, `aliases`, `source_time`,
-`retracted_at` and `is_pending`."""
-_INDEX_NAME = "index"
 
+@dataclass
+class StoreContent:
+    """What a directory has. It is new if it has neither `examples` nor `damaged_files`."""
 
-class _Header(Message, frozen=True):
-    segment_names: list[str]
-    window: Window | None
-    label_delay: float
-    cohort_time: float | None
-    model: ModelSpec | None
-    origin: Origin | None = None
-    earlier_models: list[tuple[ModelSpec, list[str]]] = []
-    """Each model but `model` that has segments, with their names."""
+    examples: Examples | None = None
+    store_id: str = field(default_factory=lambda: secrets.token_hex(8))
+    erasure_ids: frozenset[str] = frozenset()
+    damaged_files: dict[str, DamagedFile] = field(default_factory=dict)
+    """By name. The files can also be missing."""
 
 
 class ExampleStore:
     """A directory of examples. Any thread or process may call any method."""
 
-    def __init__(self, directory: Path) -> None:
-        self.directory = directory
-        self._segments: dict[str, Segment] = {}
+    def __init__(
+        self, directory: Path, load_erasures: Callable[[], Sequence[Erasure]] = tuple
+    ) -> None:
+        self.directory, self.load_erasures = directory, load_erasures
+        self.clock = RetentionClock()
+        self._segments: dict[str, tuple[Segment, object]] = {}
+        """With the revision of the file that had each."""
+        self._reported_paths: set[Path] = set()
 
     def load_examples(self) -> Examples | None:
         """Return the stored examples, or None if there are none. It writes nothing."""
+        return self.load_content().examples
+
+    def load_content(self) -> StoreContent:
+        """Return the stored examples together with what is damaged. It writes nothing."""
         if not self.directory.is_dir():
-            return None
+            return StoreContent()
         with self._lock_directory(fcntl.LOCK_SH):
-            return self._read_examples()
+            return self._read_content()
 
     def has_segments(self, examples: Examples) -> bool:
         """Return whether all segments of `examples` are still stored, so that none was erased."""
-        return all(self._get_path(segment.name).exists() for segment in examples.segments)
+        return all(self.get_path(segment.name).exists() for segment in examples.segments)
 
-    def update_examples(self, update: Callable[[Examples | None], Examples]) -> Examples:
-        """Replace the stored examples durably with `update(load_examples())`, and return that."""
+    def update_examples(
+        self, update: Callable[[Examples | None], Examples], retention_seconds: float | None = None
+    ) -> Examples:
+        """Replace the stored examples durably with `update(load_examples())`, and return that.
+
+        `update` must capture nothing that `load_erasures` covers. Damaged files are deleted
+        `retention_seconds` after they were found.
+        """
         if not self.directory.is_dir():
             create_directory(self.directory, 0o700)
         with self._lock_directory(fcntl.LOCK_EX):
-            examples = update(self._read_examples())
-            self._segments = {segment.name: segment for segment in examples.segments}
-            for name, segment in self._segments.items():
-                if not self._get_path(name).exists():
-                    self._write_arrays(name, segment.export_arrays())
-            log, earlier_models = examples.log, defaultdict(list)
-            for segment in examples.segments:
-                if segment.model != examples.model:
-                    earlier_models[segment.model].append(segment.name)
-            header = _Header(
-                [*self._segments],
-                log.window,
-                log.label_delay,
-                examples.cohort_time,
-                examples.model,
-                examples.origin,
-                [*earlier_models.items()],
-            )
-            content = np.frombuffer(msgspec.json.encode(header), np.uint8)
-            index = {"header": content, "labels": log.entries, "aliases": examples.aliases}
-            self._write_arrays(_INDEX_NAME, index)
-            for path in self.directory.iterdir():
-                if path.stem not in (_INDEX_NAME, *self._segments) and path.is_file():
-                    path.unlink()
-            sync_directory(self.directory)
+            content = self._read_content()
+            if content.examples is None:
+                content.erasure_ids = frozenset(each.erasure_id for each in self.load_erasures())
+            examples = update(content.examples)
+            if content.examples and any(each.model for each in content.damaged_files.values()):
+                examples = _keep_labels(content.examples, examples)
+            now = examples.origin.recorded_at if examples.origin else 0.0
+            damaged_files = {
+                name: DamagedFile(each.found_at or now, each.model)
+                for name, each in content.damaged_files.items()
+                if retention_seconds is None or now - (each.found_at or now) <= retention_seconds
+            }
+            self._write_content(replace(content, damaged_files=damaged_files), examples)
             return examples
 
-    def erase_accounts(self, keys: UInt64Array, loose_keys: UInt64Array | None = None) -> int:
-        """Store the result of `Examples.erase_accounts`, and return how many examples it lacks."""
-        erased_count = 0
+    def apply_erasures(self) -> int:
+        """Apply those of `load_erasures` that are new here. Return how many examples they cost."""
+        if not self.directory.is_dir():
+            return 0
+        with self._lock_directory(fcntl.LOCK_EX):
+            content = self._read_content()
+            erasures = {each.erasure_id: each for each in self.load_erasures()}
+            pending = [erasures[name] for name in erasures.keys() - content.erasure_ids]
+            if content.examples is None or not pending:
+                return 0
+            remaining = content.examples.erase_accounts(*join_erased_keys(pending))
+            self._write_content(replace(content, erasure_ids=frozenset(erasures)), remaining)
+            return content.examples.count_examples() - remaining.count_examples()
 
-        def erase_keys(stored: Examples | None) -> Examples:
-            nonlocal erased_count
-            stored = stored or Examples()
-            remaining = stored.erase_accounts(keys, loose_keys)
-            erased_count = stored.count_examples() - remaining.count_examples()
-            return remaining
+    def get_path(self, name: str) -> Path:
+        """Return the file of the segment or the index `name`."""
+        return self.directory / f"{name}.npz"
 
-        if self.directory.is_dir():
-            self.update_examples(erase_keys)
-        return erased_count
+    def _write_content(self, content: StoreContent, examples: Examples) -> None:
+        damaged_files = dict(content.damaged_files)
+        for name in damaged_files.keys() & INDEX_NAMES:
+            kept_name = f"{name}-damaged-{secrets.token_hex(4)}"
+            self.get_path(name).rename(self.get_path(kept_name))
+            damaged_files[kept_name] = damaged_files.pop(name)
+        if content.examples is None:  # Segments without an index would count as damage.
+            self._write_index(replace(content, damaged_files=damaged_files), Examples())
+        segments, self._segments = self._segments, {}
+        for segment in examples.segments:
+            path = self.get_path(segment.name)
+            revision = segments[segment.name][1] if segment.name in segments else None
+            if revision is None or revision != read_file_revision(path):
+                write_arrays(path, segment.export_arrays())
+            self._segments[segment.name] = segment, read_file_revision(path)
+        self._write_index(replace(content, damaged_files=damaged_files), examples)
+        kept_names = {*INDEX_NAMES, *self._segments, *damaged_files}
+        for path in self.directory.iterdir():
+            if path.stem not in kept_names and path.is_file():
+                path.unlink()
+        sync_directory(self.directory)
 
-    def _read_examples(self) -> Examples | None:
-        if not self._get_path(_INDEX_NAME).exists():
-            return None
-        if (index := self._read_arrays(_INDEX_NAME)) is None:
-            return None
-        header = msgspec.json.decode(index["header"].tobytes(), type=_Header)
+    def _write_index(self, content: StoreContent, examples: Examples) -> None:
+        log, earlier_models = examples.log, defaultdict(list)
+        for segment in examples.segments:
+            if segment.model != examples.model:
+                earlier_models[segment.model].append(segment.name)
+        header = Header(
+            [segment.name for segment in examples.segments],
+            log.window,
+            log.label_delay,
+            examples.cohort_time,
+            examples.model,
+            examples.origin,
+            [*earlier_models.items()],
+            content.store_id,
+            content.erasure_ids,
+            content.damaged_files,
+        )
+        index = {"header": header.encode_array(), "labels": log.entries}
+        for name in INDEX_NAMES:
+            write_arrays(self.get_path(name), index | {"aliases": examples.aliases})
+
+    def _read_content(self) -> StoreContent:
+        if (index := self._read_index()) is None:
+            paths = sorted(self.directory.glob("*.npz"))
+            for path in paths:
+                self._report_damage(path, "the store has no valid index")
+            return StoreContent(damaged_files={path.stem: DamagedFile(0.0) for path in paths})
+        header = msgspec.json.decode(index["header"].tobytes(), type=Header)
         models = {name: model for model, names in header.earlier_models for name in names}
+        content = StoreContent(None, header.store_id, header.erasure_ids)
         segments = []
         for name in header.segment_names:
-            if name in self._segments:
-                segments.append(self._segments[name])
-            elif header.model and (arrays := self._read_arrays(name)):
-                segments.append(Segment.from_arrays(arrays, models.get(name, header.model), name))
-        self._segments = {segment.name: segment for segment in segments}
+            if segment := self._read_segment(name, model := models.get(name, header.model)):
+                segments.append(segment)
+            else:
+                content.damaged_files[name] = DamagedFile(0.0, model)
+        is_complete = not content.damaged_files
+        segments[:0] = self._read_repaired_segments(header, content)
+        self._segments = {
+            each.name: self._segments[each.name] for each in segments if each.name in self._segments
+        }
         is_outdated = int(index["format_version"]) == 1
         entries = convert_records(index["labels"], ENTRY_DTYPE)
         if is_outdated:
             entries["retracted_at"] = entries["time"]
         log = LabelLog(entries, header.window, header.label_delay)
         # Without a cohort time, the next snapshot refills the store from its whole window.
-        is_complete = len(segments) == len(header.segment_names)
         cohort_time = header.cohort_time if is_complete else None
         examples = Examples(log, tuple(segments), cohort_time, header.model, origin=header.origin)
         examples = replace(examples, aliases=index.get("aliases", examples.aliases))
-        return examples.mark_uncaptured_labels() if is_outdated or not is_complete else examples
+        if is_outdated or not is_complete:
+            examples = examples.mark_uncaptured_labels()
+        return replace(content, examples=examples)
 
-    def _read_arrays(self, name: str) -> dict[str, NDArray[Any]] | None:
-        """Return the arrays of the file `name`, or warn and return None if it is damaged."""
-        path = self._get_path(name)
-        # An error of the file system may be transient, so it must not count as damage.
-        content = io.BytesIO(path.read_bytes() if path.exists() else b"")
-        try:
-            arrays = dict(np.load(content))
-            version = int(arrays["format_version"])
-        except MemoryError:
-            raise
-        except Exception as error:  # Damaged ZIP and NPY headers raise many types.
-            logger.warning("%s is damaged, so its training examples are lost: %s", path, error)
-            return None
-        if not 1 <= version <= FORMAT_VERSION:
-            raise ConfigurationError(
-                f"{path} has format version {version}, but this release reads version "
-                f"{FORMAT_VERSION}. Install the release that wrote it."
+    def _read_index(self) -> Arrays | None:
+        """Return the first valid index. The copy is written second, and before any deletion."""
+        for path in map(self.get_path, INDEX_NAMES):
+            try:
+                return read_arrays(path)
+            except ValueError as error:
+                if path.exists():
+                    logger.warning("%s is damaged: %s", path, error)
+        return None
+
+    def _read_repaired_segments(self, header: Header, content: StoreContent) -> tuple[Segment, ...]:
+        """Return the damaged segments that are intact again, and add the others to `content`."""
+        segments = []
+        for name, each in header.damaged_files.items():
+            if not self.get_path(name).exists():
+                content.damaged_files[name] = each
+            elif segment := self._read_segment(name, each.model):
+                segments.append(segment)
+            else:
+                content.damaged_files[name] = each
+        if not segments:
+            return ()
+        repaired = Examples(segments=tuple(segments), origin=header.origin)
+        return repaired.erase_accounts(*join_erased_keys(self.load_erasures())).segments
+
+    def _read_segment(self, name: str, model: ModelSpec | None) -> Segment | None:
+        """Return the segment `name`, or report it and return None if it is unusable."""
+        if name not in self._segments:
+            revision = read_file_revision(path := self.get_path(name))
+            try:
+                if model is None:
+                    raise ValueError("its index was lost")
+                self._segments[name] = Segment.from_arrays(read_arrays(path), model, name), revision
+            except ValueError as error:
+                self._report_damage(path, str(error))
+                return None
+        return self._segments[name][0]
+
+    def _report_damage(self, path: Path, cause: str) -> None:
+        if path not in self._reported_paths:
+            self._reported_paths.add(path)
+            logger.warning(
+                "%s is damaged (%s), so its training examples are not used. "
+                "`fedspectra restore-bank` takes them from a backup.",
+                path,
+                cause,
             )
-        return arrays
-
-    def _write_arrays(self, name: str, arrays: Mapping[str, Any]) -> None:
-        with replace_atomically(self._get_path(name)) as path, path.open("wb") as file:
-            np.savez(file, format_version=FORMAT_VERSION, **arrays)
-
-    def _get_path(self, name: str) -> Path:
-        return self.directory / f"{name}.npz"
 
     @contextmanager
     def _lock_directory(self, mode: int) -> Iterator[None]:
@@ -177,3 +250,12 @@ class ExampleStore:
             yield
         finally:
             os.close(descriptor)
+
+
+def _keep_labels(stored: Examples, updated: Examples) -> Examples:
+    """Return `updated` with all labels of `stored`, which a repaired segment may need."""
+    entries = updated.log.entries
+    dropped = stored.log.entries[~np.isin(stored.log.entries["key"], entries["key"])]
+    dropped["is_listed"] = dropped["is_static"] = False
+    entries = np.insert(entries, entries["key"].searchsorted(dropped["key"]), dropped)
+    return replace(updated, log=replace(updated.log, entries=entries))

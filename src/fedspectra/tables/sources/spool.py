@@ -5,7 +5,7 @@ import fcntl
 import secrets
 import tempfile
 from collections.abc import Iterator
-from contextlib import AbstractContextManager, contextmanager
+from contextlib import AbstractContextManager, contextmanager, suppress
 from functools import cache
 from pathlib import Path
 from typing import Literal
@@ -31,6 +31,8 @@ from fedspectra.tables.sources.spool_parts import (
 
 _RECORD_NAME = "spool.json"
 _LOCK_NAME = "lock"
+POSITION_COLUMNS = ("partition of the record", "offset of the record", "time of the record")
+"""Hidden columns of a topic's parts. The time is in Unix milliseconds. Release 0.4 wrote none."""
 
 
 class SpooledPart(msgspec.Struct, frozen=True, array_like=True):
@@ -166,9 +168,12 @@ class Spool:
 
     def add_part(self, rows: pl.DataFrame, min_cursor: int = 0, max_cursor: int = 0) -> None:
         """Write a part that counts from the next `commit` on."""
-        self.record.part_count += 1
-        self.write_part(name := f"part-{self.record.part_count:09}.parquet", rows)
+        self.write_part(name := self.allocate_part_name(), rows)
         self.record.parts[name] = SpooledPart(min_cursor, max_cursor)
+
+    def allocate_part_name(self) -> str:
+        self.record.part_count += 1
+        return f"part-{self.record.part_count:09}.parquet"
 
     def write_part(self, name: str, rows: pl.DataFrame) -> None:
         assert self.record_error is None, "a new part could replace one that the lost record had"
@@ -184,6 +189,7 @@ class Spool:
     def commit(self) -> None:
         """Store `record` durably, and delete the files that it lacks."""
         assert self.record_error is None, "only a valid record may replace parts"
+        self.record.spool_id = self.record.spool_id or secrets.token_hex(8)
         write_record(self._record_path, self.record)
         self._has_record = True
         kept_names = {*self.record.parts, _LOCK_NAME}
@@ -211,6 +217,17 @@ def lock_spool_directory(directory: Path) -> Iterator[Spool]:
     with (directory / _LOCK_NAME).open("w") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
         yield Spool(directory)
+
+
+def read_latest_record_time(root: Path) -> float:
+    """Return the Unix time of the latest record of any topic's spool below `root`, or 0."""
+    times = [0]
+    for directory in root.glob("*/"):
+        with suppress(DamagedRecordError, OSError):
+            record = read_record(directory / _RECORD_NAME, SpoolRecord)
+            if record and record.topic.offsets:
+                times += (part.max_cursor for part in record.parts.values())
+    return max(times) / 1000
 
 
 @cache

@@ -1,0 +1,144 @@
+"""Adds to a bank's state what a backup has. Only `--replace` discards anything."""
+
+import os
+import shutil
+import tempfile
+from pathlib import Path
+
+from fedspectra.client.config import ClientConfig
+from fedspectra.client.erasures import apply_erasures, lock_erasures
+from fedspectra.client.model_cache import load_model_version
+from fedspectra.client.standby import directives
+from fedspectra.client.standby.backup import extract_backup
+from fedspectra.client.standby.inventory import (
+    ORDERED_TABLES,
+    STATE_ENTRIES,
+    Inventory,
+    take_inventory,
+)
+from fedspectra.graph.ingest.part_order import merge_part_orders
+from fedspectra.graph.order.files import HistoryFiles
+from fedspectra.protocol.errors import ConfigurationError, StorageError
+from fedspectra.protocol.kit import read_kit
+from fedspectra.system.files import create_directory, sync_directory
+from fedspectra.system.locks import try_lock_state
+from fedspectra.tables.sources.spool import Spool, lock_spool_directory
+from fedspectra.tables.sources.spool_merge import merge_spools
+
+
+def restore_bank_backup(config: ClientConfig, path: Path, *, replaces_examples: bool) -> Inventory:
+    """Restore the backup at `path`, and return what the state directory then has.
+
+    The erasures and the pin that it has recorded since then stay in force. If the process is
+    killed, calling this again with `replaces_examples` completes the restore.
+    """
+    directory = config.state_directory
+    with try_lock_state(directory) as is_owner:
+        if not is_owner:
+            raise ConfigurationError(f"{directory} is in use. Stop the client first.")
+        for leftover in directory.glob(".restore-*"):
+            shutil.rmtree(leftover)
+        with (
+            lock_erasures(directory),
+            tempfile.TemporaryDirectory(prefix=".restore-", dir=directory) as name,
+        ):
+            extract_backup(path, staging := Path(name), read_kit(config.kit_directory, "bank").name)
+            present, saved = take_inventory(directory), take_inventory(staging)
+            _check_restore(directory, present, saved, replaces_examples=replaces_examples)
+            os.sync()
+            present_pin = directives.load_directives(directory).pin
+            saved_directives = directives.load_directives(staging)
+            pin = directives.update_directives(directory, lambda _: saved_directives).pin
+            if pin != present_pin:
+                (directory / "gate" / "pinned.bin").unlink(missing_ok=True)
+            _delete_derived_entries(directory, present, staging)
+            _restore_examples(directory, present, staging, saved, replaces_examples)
+            _restore_row_order(directory / "row-order", staging / "row-order")
+            _restore_gate(directory / "gate", staging / "gate", pin == saved_directives.pin)
+            for each in staging.glob("spool/*/"):
+                create_directory(directory / "spool", 0o700)
+                with lock_spool_directory(directory / "spool" / each.name) as spool:
+                    merge_spools(spool, Spool(each))
+            os.sync()
+            errors = apply_erasures(config).errors
+        inventory = take_inventory(directory)
+    if errors:
+        raise StorageError(f"{path} is restored, but an erasure is incomplete: {' '.join(errors)}")
+    return inventory
+
+
+def _check_restore(
+    directory: Path, present: Inventory, saved: Inventory, *, replaces_examples: bool
+) -> None:
+    """Raise an error if the restore would discard data unasked, or would have nothing to do."""
+    if replaces_examples:
+        if present.example_count and not saved.example_count:
+            raise StorageError(f"The backup has no usable training examples, unlike {directory}.")
+        return
+    for name in present.damaged_names:
+        if name.endswith("/spool.json") and name.removesuffix("/spool.json") in saved.positions:
+            raise ConfigurationError(
+                f"{directory / name} is damaged. Pass --replace to discard the rows that were "
+                "spooled and the examples that were captured since the backup."
+            )
+    missing_names = present.list_missing_stores(saved)
+    is_repair = (present.damaged_names or missing_names) and "examples" not in missing_names
+    has_lost_index = any(name.startswith("examples/index") for name in present.damaged_names)
+    has_segments = any(directory.glob("examples/[0-9a-f]*.npz"))
+    if has_segments and (has_lost_index or not is_repair):
+        raise ConfigurationError(
+            f"{directory} already has training examples. Pass --replace to discard them."
+        )
+
+
+def _delete_derived_entries(directory: Path, present: Inventory, staging: Path) -> None:
+    """Delete what is derived, unless the graph store has the last copy of a spooled part."""
+    has_lost_part = any(
+        name.startswith("spool/") and not (staging / name).exists()
+        for name in present.damaged_names
+    )
+    for name, kind in STATE_ENTRIES.items():
+        is_kept = has_lost_part and name in ("scores.json", "graphs")
+        if kind == "derived" and not is_kept and (directory / name).exists():
+            (directory / name).rename(staging / f"replaced-{name}")
+    sync_directory(directory)
+
+
+def _restore_examples(
+    directory: Path, present: Inventory, staging: Path, saved: Inventory, is_replaced: bool
+) -> None:
+    """Repair the store that is kept with the intact segments of the other."""
+    is_replaced |= not present.example_count
+    source, target = (directory, staging) if is_replaced else (staging, directory)
+    kept, other = (saved, present) if is_replaced else (present, saved)
+    for name in {*kept.damaged_names} - {*other.damaged_names}:
+        if name.startswith("examples/") and (source / name).exists():
+            (source / name).replace(target / name)
+    if is_replaced and (staging / "examples").exists():
+        if (directory / "examples").exists():
+            (directory / "examples").rename(staging / "replaced-examples")
+        (staging / "examples").rename(directory / "examples")
+
+
+def _restore_row_order(directory: Path, saved_directory: Path) -> None:
+    """Take each table's history from the backup if that has seen more ingests."""
+    create_directory(directory, 0o700)
+    for table in ORDERED_TABLES:
+        present, saved = HistoryFiles(directory, table), HistoryFiles(saved_directory, table)
+        if saved.manifest.arrival > present.manifest.arrival:
+            names = [*(each.name for each in saved.manifest.list_files()), f"{table}.json"]
+            for name in names:
+                (saved_directory / name).replace(directory / name)
+            present.delete_files(keep=names)
+    merge_part_orders(directory, saved_directory)
+
+
+def _restore_gate(directory: Path, saved_directory: Path, has_saved_pin: bool) -> None:
+    """Take each of the gate's files from the backup unless the state has a later one."""
+    present, saved = (load_model_version(d, "accepted.bin") for d in (directory, saved_directory))
+    is_saved_later = present is None or (saved is not None and saved.version > present.version)
+    create_directory(directory, 0o700)
+    has_saved_pin &= load_model_version(directory, "pinned.bin") is None
+    for path in saved_directory.glob("*"):
+        if has_saved_pin if path.name == "pinned.bin" else is_saved_later:
+            path.replace(directory / path.name)

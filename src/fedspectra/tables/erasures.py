@@ -1,0 +1,83 @@
+"""The erasures that a bank has recorded, which every store of its customers' data consults."""
+
+from collections.abc import Iterable
+from functools import lru_cache
+from pathlib import Path
+from typing import TypeVar
+
+import msgspec
+import numpy as np
+import xxhash
+
+from fedspectra.arrays import UInt64Array
+from fedspectra.protocol.errors import StorageError
+from fedspectra.system.records import DamagedRecordError, read_record
+
+FILE_NAME = "directives.json"
+
+T = TypeVar("T")
+
+
+class Erasure(msgspec.Struct, frozen=True, order=True, array_like=True):
+    """One `erase` command. It covers what was delivered up to the Unix time `erased_at`."""
+
+    erased_at: float
+    keys: bytes
+    """The uint64 keys of its ids."""
+    loose_keys: bytes
+    """Further keys, which those ids have under loose matching."""
+
+    @property
+    def erasure_id(self) -> str:
+        """The name under which a store records that it has applied the erasure."""
+        return xxhash.xxh3_64_hexdigest(msgspec.msgpack.encode(compact_erasure(self)))
+
+
+class _RecordedErasures(msgspec.Struct):
+    erasures: tuple[Erasure, ...]
+
+
+@lru_cache(maxsize=4096)
+def compact_erasure(erasure: Erasure) -> Erasure:
+    """Return `erasure` with each key once. Release 0.4 recorded each four times."""
+    keys, loose_keys = join_erased_keys([erasure])
+    unique_keys = np.unique(keys)
+    further_keys = np.setdiff1d(loose_keys, unique_keys)
+    return Erasure(erasure.erased_at, unique_keys.tobytes(), further_keys.tobytes())
+
+
+def join_erased_keys(erasures: Iterable[Erasure]) -> tuple[UInt64Array, UInt64Array]:
+    """Return the `keys` and the `loose_keys` of all `erasures`."""
+    keys, loose_keys = bytearray(), bytearray()
+    for each in erasures:
+        keys += each.keys
+        loose_keys += each.loose_keys
+    return np.frombuffer(keys, np.uint64), np.frombuffer(loose_keys, np.uint64)
+
+
+def list_erasure_times(
+    erasures: Iterable[Erasure], *, is_loose: bool
+) -> tuple[UInt64Array, np.typing.NDArray[np.float64]]:
+    """Return the ascending keys of `erasures` under a matching, and the latest time of each."""
+    ordered = sorted(erasures, reverse=True)
+    contents = [each.keys + each.loose_keys * is_loose for each in ordered]
+    keys, indices = np.unique(np.frombuffer(b"".join(contents), np.uint64), return_index=True)
+    counts = np.array([len(each) // 8 for each in contents], np.int64)
+    return keys, np.array([each.erased_at for each in ordered]).repeat(counts)[indices]
+
+
+def load_erasures(state_directory: Path) -> tuple[Erasure, ...]:
+    """Return the erasures that `state_directory` has recorded, oldest first."""
+    recorded = read_directives_file(state_directory, _RecordedErasures)
+    return recorded.erasures if recorded else ()
+
+
+def read_directives_file(state_directory: Path, record_type: type[T]) -> T | None:
+    """Return the fields of the directives that `record_type` has, or None without a file."""
+    try:
+        return read_record(state_directory / FILE_NAME, record_type)
+    except DamagedRecordError as error:
+        raise StorageError(
+            f"{error}. Delete {FILE_NAME}*, and repeat the pin and the last year's erasures. "
+            "The replicas have them if the bank has a standby or a backup."
+        ) from error
