@@ -83,7 +83,7 @@ def load_correction(model_version: ModelVersion, state_directory: Path) -> Tenso
     shared = get_shared_parameters(model_version)
     try:
         stored = decode_tensors((state_directory / _FILE_NAME).read_bytes())
-    except (FileNotFoundError, ProtocolError):  # The client's next fit replaces a damaged file.
+    except (OSError, ProtocolError):  # The client's next fit replaces a damaged file.
         return {}
     shapes = {name: (2, *values.shape) for name, values in shared.items()}
     if {name: values.shape for name, values in stored.items()} != shapes:

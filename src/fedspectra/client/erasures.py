@@ -23,7 +23,7 @@ from fedspectra.client.serving.reply_log import erase_logged_accounts
 from fedspectra.client.standby.directives import Directives, update_directives
 from fedspectra.protocol.errors import FedspectraError, StorageError
 from fedspectra.system.files import create_directory, write_atomically
-from fedspectra.system.records import load_disposable_file
+from fedspectra.system.records import load_disposable_json
 from fedspectra.tables.erasures import Erasure, compact_erasure, load_erasures
 from fedspectra.tables.listing import erase_spooled_rows, list_topic_urls
 from fedspectra.tables.sources.spool import read_latest_record_time
@@ -70,8 +70,7 @@ def apply_erasures(config: ClientConfig) -> ErasureResult:
     directory, result = config.state_directory, ErasureResult()
     if not (erasures := load_erasures(directory)):
         return result
-    decode = partial(msgspec.json.decode, type=dict[str, set[str]])
-    stored = load_disposable_file(directory / APPLIED_FILE_NAME, decode) or {}
+    stored = load_disposable_json(directory / APPLIED_FILE_NAME, dict[str, set[str]]) or {}
     applied: dict[str, set[str]] = {}
 
     @contextmanager

@@ -13,6 +13,7 @@ from fedspectra.protocol.evidence import SLOT_SECONDS
 from fedspectra.protocol.policy import RoundPolicy
 from fedspectra.protocol.signature import TableName
 from fedspectra.system.files import write_atomically
+from fedspectra.system.records import load_disposable_json
 
 _FILE_NAME = "health.json"
 _MIN_TIMEOUT = 15.0
@@ -59,10 +60,7 @@ class Health(msgspec.Struct, kw_only=True):
     @classmethod
     def load(cls, state_directory: Path) -> Self:
         """Return what the client last saved, or the defaults if that is missing or damaged."""
-        try:
-            return msgspec.json.decode((state_directory / _FILE_NAME).read_bytes(), type=cls)
-        except (FileNotFoundError, msgspec.DecodeError):
-            return cls()
+        return load_disposable_json(state_directory / _FILE_NAME, cls) or cls()
 
     @staticmethod
     def is_live(state_directory: Path) -> bool:

@@ -1,6 +1,5 @@
 """The bank's durable copy of its latest update."""
 
-import logging
 from contextlib import suppress
 from pathlib import Path
 
@@ -11,8 +10,7 @@ from fedspectra.protocol.base import Message
 from fedspectra.protocol.errors import StorageError
 from fedspectra.protocol.wire import SignedHeader
 from fedspectra.system.files import create_directory, write_atomically
-
-logger = logging.getLogger(__name__)
+from fedspectra.system.records import load_disposable_file
 
 OUTBOX_FORMAT_VERSION = 1
 _CHECKSUM_BYTES = 8
@@ -64,13 +62,8 @@ class Outbox:
     def load(self) -> OutboxRecord | None:
         """Return the saved update, or None if there is none or it is damaged."""
         path = self._outdated_path if self.is_outdated else self._path
-        if not path.exists():
-            return None
-        stored = path.read_bytes()
-        checksum, content = stored[:_CHECKSUM_BYTES], stored[_CHECKSUM_BYTES:]
-        if checksum != xxhash.xxh3_64_digest(content):
-            # The update can be trained again, and the coordinator never counts one twice.
-            logger.warning("%s: checksum mismatch; continuing without the update", path)
+        # The update can be trained again, and the coordinator never counts one twice.
+        if (content := load_disposable_file(path, _remove_checksum)) is None:
             return None
         format_version = msgspec.msgpack.decode(content)["format_version"]
         if format_version != OUTBOX_FORMAT_VERSION:
@@ -79,3 +72,9 @@ class Outbox:
                 f"{OUTBOX_FORMAT_VERSION}. Run the release that wrote it, or delete the file."
             )
         return msgspec.msgpack.decode(content, type=OutboxRecord)
+
+
+def _remove_checksum(stored: bytes) -> bytes:
+    if stored[:_CHECKSUM_BYTES] != xxhash.xxh3_64_digest(content := stored[_CHECKSUM_BYTES:]):
+        raise ValueError("checksum mismatch")
+    return content

@@ -36,6 +36,7 @@ from fedspectra.signature import compute_signature
 from fedspectra.signature.compute import VolumeOrigin, create_volume_origin
 from fedspectra.signature.report import APPENDED_SHARE, create_snapshot_report
 from fedspectra.system.files import read_file_revision, write_atomically
+from fedspectra.system.records import read_stored_file
 from fedspectra.tables import BankSource
 
 logger = logging.getLogger(__name__)
@@ -404,8 +405,8 @@ class ScoredGraphs:
         return None if snapshot and snapshot.is_outdated else snapshot
 
     def _read_record(self) -> _Record:
-        content = self._record_path.read_bytes()
         try:
+            content = read_stored_file(self._record_path) or b""
             record = msgspec.json.decode(content, type=_Record)
         except ValueError as error:  # Also invalid UTF-8.
             raise StorageError(f"{self._record_path} is damaged: {error}") from error

@@ -43,7 +43,7 @@ def read_record(path: Path, record_type: type[T]) -> T | None:
     causes = []
     for each in list_record_paths(path):
         try:
-            if (content := read_irreplaceable_file(each)) is None:
+            if (content := read_stored_file(each)) is None:
                 continue
             if content.startswith(_PREFIX[:13]):  # Release 0.4 wrote no checksum.
                 if content != _add_checksum(members := b"{" + content[_PREFIX_LENGTH:]):
@@ -60,13 +60,13 @@ def read_record(path: Path, record_type: type[T]) -> T | None:
 def has_equal_copies(path: Path) -> bool:
     """Return whether the record at `path` is stored twice. Otherwise it should be written again."""
     try:
-        first, second = map(read_irreplaceable_file, list_record_paths(path))
+        first, second = map(read_stored_file, list_record_paths(path))
     except ValueError:
         return False
     return first == second
 
 
-def read_irreplaceable_file(path: Path) -> bytes | None:
+def read_stored_file(path: Path) -> bytes | None:
     """Return the content of `path`, or None if it is absent. Raise `ValueError` for a bad sector.
 
     Any other `OSError` may be transient, so it does not count as damage.
@@ -94,6 +94,11 @@ def load_disposable_file(path: Path, decode: Callable[[bytes], T]) -> T | None:
     except (OSError, ValueError) as error:
         logger.warning("%s is damaged (%s); continuing without it", path, error)
         return None
+
+
+def load_disposable_json(path: Path, record_type: type[T]) -> T | None:
+    """Return `load_disposable_file` of a JSON file."""
+    return load_disposable_file(path, msgspec.json.Decoder(record_type).decode)
 
 
 def _add_checksum(content: bytes) -> bytes:

@@ -9,6 +9,7 @@ from typing import Literal
 import msgspec
 
 from fedspectra.system.files import write_atomically
+from fedspectra.system.records import load_disposable_json
 from fedspectra.tables.parts import Listing
 
 logger = logging.getLogger(__name__)
@@ -40,10 +41,8 @@ class ArrivalLog:
         self._path, self._clock = path, clock
         self._watermarks: dict[str, float | None] = {}
         """It has the tables whose latest listing was made by this object, and succeeded."""
-        try:
-            self._tables = msgspec.json.decode(path.read_bytes(), type=_Record).tables
-        except (FileNotFoundError, ValueError):  # The parts then have no arrival times.
-            self._tables = {}
+        record = load_disposable_json(path, _Record)  # Without it, parts have no arrival times.
+        self._tables = record.tables if record else {}
         self._saved_tables = self._tables
 
     def record_listing(self, table: str, listing: Listing) -> None:

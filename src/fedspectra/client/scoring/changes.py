@@ -1,6 +1,5 @@
 """Tracks which changes have had their accounts scored, across restarts."""
 
-from contextlib import suppress
 from pathlib import Path
 from typing import Literal
 
@@ -14,6 +13,7 @@ from fedspectra.graph.version import Graph
 from fedspectra.learning.inputs.sampling import sort_distinct
 from fedspectra.protocol.base import Message
 from fedspectra.system.files import write_atomically
+from fedspectra.system.records import load_disposable_json
 
 _FILE_NAME = "scored-parts.json"
 
@@ -34,8 +34,8 @@ class ChangeTracker:
         self._path, self._graph = state_directory / _FILE_NAME, graph
         self._digests: tuple[str, ...] | None = None
         self._pending_keys = np.empty(0, np.uint64)
-        with suppress(FileNotFoundError, msgspec.DecodeError):
-            self._digests = msgspec.json.decode(self._path.read_bytes(), type=_Record).part_digests
+        if record := load_disposable_json(self._path, _Record):
+            self._digests = record.part_digests
         if graph and self._digests is not None:
             parts = list_other_parts(graph, self._digests)
             chunks = [graph.slice_transfers(part.start, part.stop, ()) for part in parts]

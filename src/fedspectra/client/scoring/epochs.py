@@ -169,8 +169,8 @@ class EpochStore:
 
 
 def _read_file(path: Path) -> bytes:
-    """Return the content of `path`, which is empty if it is missing or not yet this user's."""
-    with suppress(FileNotFoundError, PermissionError):
+    """Return the content of `path`, which is empty if it is missing or unreadable."""
+    with suppress(OSError):
         return path.read_bytes()
     return b""
 

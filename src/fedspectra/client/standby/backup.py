@@ -23,7 +23,7 @@ from fedspectra.client.standby.inventory import Inventory
 from fedspectra.protocol.errors import ConfigurationError, StorageError
 from fedspectra.protocol.kit import read_kit
 from fedspectra.system.files import replace_atomically
-from fedspectra.system.records import list_record_paths, read_irreplaceable_file
+from fedspectra.system.records import list_record_paths, read_stored_file
 from fedspectra.tables.sources.spool import Spool
 
 logger = logging.getLogger(__name__)
@@ -81,7 +81,7 @@ def _add_stores(archive: zipfile.ZipFile, directory: Path) -> Inventory:
                 and name not in inventory.damaged_names
             ):
                 with suppress(ValueError):  # The store has opened without this file.
-                    archive.writestr(name, read_irreplaceable_file(path) or b"")
+                    archive.writestr(name, read_stored_file(path) or b"")
 
     # First, so that a restore repeats an erasure that comes during the backup.
     add_files(*list_record_paths(directory / directives.FILE_NAME), directory / "gate")

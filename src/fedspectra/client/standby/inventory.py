@@ -22,12 +22,20 @@ STATE_ENTRIES: dict[str, Kind] = {
     "epochs": "derived",
     "erasures-applied.json": "derived",
     "arrivals.json": "disposable",
+    "certificate.pem": "disposable",
+    "correction.safetensors": "disposable",
     "feature-profile.npz": "disposable",
     "health.json": "disposable",
     "known-header": "disposable",
+    "missing-rows.parquet": "disposable",
     "model.bin": "disposable",
+    "notifications.json": "disposable",
     "outbox*.bin": "disposable",
+    "peer-keys": "disposable",
+    "reconciliation.json": "disposable",
+    "repair-report.parquet": "disposable",
     "scored-parts.json": "disposable",
+    "serve.sock": "disposable",
     "stream": "disposable",
     "*.lock": "disposable",
 }
@@ -62,7 +70,7 @@ class Inventory(msgspec.Struct):
         self.damaged_names += (f"examples/{path.name}" for path in paths)
         if examples := content.examples:
             self.example_count = examples.count_examples()
-            if examples.origin and self.example_count:
+            if examples.origin and (self.example_count or content.damaged_files):
                 self.positions["examples"] = Position(content.store_id, examples.origin.recorded_at)
 
     def add_row_order(self, state_directory: Path) -> None:

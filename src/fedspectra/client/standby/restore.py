@@ -108,7 +108,7 @@ def _restore_examples(
     directory: Path, present: Inventory, staging: Path, saved: Inventory, is_replaced: bool
 ) -> None:
     """Repair the store that is kept with the intact segments of the other."""
-    is_replaced |= not present.example_count
+    is_replaced |= not (present.example_count or "examples" in present.positions)
     source, target = (directory, staging) if is_replaced else (staging, directory)
     kept, other = (saved, present) if is_replaced else (present, saved)
     for name in {*kept.damaged_names} - {*other.damaged_names}:

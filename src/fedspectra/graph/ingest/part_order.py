@@ -5,7 +5,6 @@ jobs write their own directories.
 """
 
 from collections.abc import Sequence
-from functools import partial
 from pathlib import Path
 from typing import Literal
 
@@ -13,7 +12,7 @@ import msgspec
 
 from fedspectra.graph.ingest.changes import IngestedPart
 from fedspectra.system.files import create_directory, write_atomically
-from fedspectra.system.records import load_disposable_file
+from fedspectra.system.records import load_disposable_json
 from fedspectra.tables import Part
 
 _FILE_NAME = "transfers.json"
@@ -38,8 +37,7 @@ def merge_part_orders(directory: Path, earlier_directory: Path) -> None:
 
 
 def _load_paths(directory: Path) -> list[str]:
-    decode = partial(msgspec.json.decode, type=_Record)
-    return record.paths if (record := load_disposable_file(directory / _FILE_NAME, decode)) else []
+    return record.paths if (record := load_disposable_json(directory / _FILE_NAME, _Record)) else []
 
 
 def restore_part_order(

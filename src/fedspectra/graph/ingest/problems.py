@@ -10,6 +10,7 @@ import msgspec
 from fedspectra.graph.ingest.changes import TableName
 from fedspectra.protocol.errors import IncompleteFileError, InputError
 from fedspectra.system.files import write_atomically
+from fedspectra.system.records import load_disposable_json
 from fedspectra.tables import Part
 from fedspectra.tables.context import AmbiguityError
 from fedspectra.tables.settings import append_toml_lines
@@ -61,10 +62,7 @@ def describe_error(table: TableName, part: Part | None, error: InputError) -> In
 
 def read_problems(path: Path) -> tuple[InputProblem, ...]:
     """Return the problems in the report at `path`. The next ingest replaces a damaged report."""
-    try:
-        return msgspec.json.decode(path.read_bytes(), type=_Report).problems
-    except (FileNotFoundError, msgspec.DecodeError):
-        return ()
+    return report.problems if (report := load_disposable_json(path, _Report)) else ()
 
 
 def report_problems(path: Path, problems: Sequence[InputProblem]) -> None:

@@ -17,6 +17,7 @@ from fedspectra.graph.storage.retention import Retention
 from fedspectra.graph.transfers import Overlay, Transfers
 from fedspectra.protocol.base import compute_digest
 from fedspectra.system.files import replace_atomically, write_atomically
+from fedspectra.system.records import read_stored_file
 from fedspectra.tables.sources.files import format_file_revision
 
 FORMAT_VERSION = 4
@@ -78,8 +79,8 @@ def _list_file_names(record: SnapshotRecord) -> set[str]:
 
 def _read_record(path: Path) -> SnapshotRecord:
     try:
-        envelope = msgspec.json.decode(path.read_bytes(), type=_Envelope)
-    except msgspec.DecodeError as error:
+        envelope = msgspec.json.decode(read_stored_file(path) or b"", type=_Envelope)
+    except ValueError as error:
         raise create_damage_error(path, f"is not a snapshot record ({error})") from error
     if envelope.format_version not in range(1, FORMAT_VERSION + 1):
         raise create_damage_error(

@@ -22,9 +22,9 @@ class RetentionClock:
         times = (time.time(), version_time or 0.0)
         origin = stored.origin
         latest = max(origin.recorded_at, origin.loose_at or 0.0) if origin else 0.0
-        latest = latest or max(
-            (float(each.examples["captured_at"].max()) for each in stored.segments), default=0.0
-        )
+        for stamps in (each.examples["captured_at"] for each in stored.segments):
+            # Release 0.4 may have stamped examples by a clock that was ahead.
+            latest = float(stamps.max(where=stamps <= max(times), initial=latest))
         # A start in the past would let the first examples expire once that is corrected.
         now = max(latest + _MIN_STEP, min(times)) if latest else max(times)
         if self._monotonic_offset is not None:

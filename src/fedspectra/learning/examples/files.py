@@ -21,7 +21,7 @@ from fedspectra.protocol.base import Message
 from fedspectra.protocol.errors import ConfigurationError
 from fedspectra.protocol.model import ModelSpec
 from fedspectra.system.files import replace_atomically
-from fedspectra.system.records import read_irreplaceable_file
+from fedspectra.system.records import read_stored_file
 
 FORMAT_VERSION = 4
 """Version 3 lacks the index's copy, and the header's fields from `store_id` on. Version 2 also
@@ -62,7 +62,7 @@ class Header(Message, frozen=True):
 
 def read_arrays(path: Path) -> Arrays:
     """Return the arrays of `path`, or raise `ValueError` if it is missing or damaged."""
-    if (content := read_irreplaceable_file(path)) is None:
+    if (content := read_stored_file(path)) is None:
         raise ValueError("the file is missing")
     try:
         with np.load(io.BytesIO(content)) as archive:

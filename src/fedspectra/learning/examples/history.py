@@ -245,7 +245,7 @@ def advance_examples(
         if snapshot is not graph:
             keys = np.union1d(keys, list_erased_keys(snapshot, erasures))
         return ExampleSource(
-            snapshot, own_log.window, labels, log, own_model, recorded_at, origin.recorded_at, keys
+            snapshot, own_log.window, labels, log, own_model, recorded_at, now, keys
         )
 
     segments, cohort_time = list(examples.segments), examples.cohort_time

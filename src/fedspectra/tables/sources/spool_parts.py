@@ -9,7 +9,7 @@ import xxhash
 
 from fedspectra.protocol.errors import InputError
 from fedspectra.system.files import write_atomically
-from fedspectra.system.records import read_irreplaceable_file
+from fedspectra.system.records import read_stored_file
 from fedspectra.tables.sources.files import FilePart, stat_part
 from fedspectra.tables.write_errors import translate_write_errors
 
@@ -48,7 +48,7 @@ def open_spooled_part(path: Path) -> FilePart:
     part = stat_part(path)
     if _verified_revisions.get(path) != part.revision:
         try:
-            _check_content(read_irreplaceable_file(path))
+            _check_content(read_stored_file(path))
         except ValueError as error:
             return DamagedPart(
                 part.name,

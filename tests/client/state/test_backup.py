@@ -1,0 +1,84 @@
+import os
+import shutil
+
+import pytest
+
+from fedspectra.protocol.errors import ConfigurationError, StorageError
+from fedspectra.tables.sources.spool import Spool
+from tests.support.client.state_bank import ACCOUNT_COUNT
+from tests.support.file_damage import DAMAGES
+
+
+@pytest.fixture
+def backup_path(machine):
+    machine.run_command("backup-bank", path := machine.directory / "backup.zip")
+    return path
+
+
+def ingest_week(machine):
+    machine.bank.deliver_week(range(ACCOUNT_COUNT), fraud_ids=[machine.bank.day])
+    return machine.ingest()
+
+
+@pytest.mark.parametrize("damage", DAMAGES)
+@pytest.mark.parametrize("pattern", ["spool/*/part-*", "examples/[0-9a-f]*"])
+def test_damage_replaces_no_backup_and_is_repaired_from_it(machine, backup_path, pattern, damage):
+    rows, count = machine.read_spooled_rows(), machine.load_examples().count_examples()
+    content = backup_path.read_bytes()
+    with damage(path := min(machine.state.glob(pattern))):
+        with pytest.raises(StorageError, match=f"{path} is damaged"):
+            machine.run_command("backup-bank", backup_path)
+        assert backup_path.read_bytes() == content
+        machine.run_command("restore-bank", backup_path)
+        assert machine.read_spooled_rows() == rows
+        assert machine.load_examples().count_examples() == count
+
+
+def test_restore_keeps_a_newer_spool_and_row_order(machine, backup_path):
+    ingest_week(machine)
+    rows, order = machine.read_spooled_rows(), (machine.state / "row-order/labels.json").read_text()
+    with pytest.raises(ConfigurationError, match="--replace"):
+        machine.run_command("restore-bank", backup_path)
+    machine.run_command("restore-bank", backup_path, "--replace")
+    assert machine.read_spooled_rows() == rows
+    assert (machine.state / "row-order/labels.json").read_text() == order
+
+
+@pytest.mark.parametrize("first_offset", [ACCOUNT_COUNT, 4 * ACCOUNT_COUNT])
+def test_restore_joins_the_backup_with_a_spool_that_began_again(machine, backup_path, first_offset):
+    ingest_week(machine)
+    rows, (directory,) = machine.read_spooled_rows(), machine.state.glob("spool/*")
+    shutil.rmtree(machine.state)
+    directory.mkdir(parents=True)
+    spool = Spool(directory)
+    spool.record.topic.offsets = {0: first_offset}  # The topic has deleted the earlier records.
+    spool.commit()
+    assert machine.ingest().current.graph.transfer_count == len(rows) - first_offset
+    machine.run_command("restore-bank", backup_path, "--replace")
+    assert machine.ingest().current.graph.transfer_count == len(rows)
+    assert machine.read_spooled_rows() == rows
+
+
+def test_backup_of_a_refilled_state_keeps_the_earlier_one(machine, backup_path):
+    ingest_week(machine)
+    machine.run_command("backup-bank", backup_path)
+    assert [*machine.directory.glob("*.zip")] == [backup_path]
+    content = backup_path.read_bytes()
+    shutil.rmtree(machine.state / "examples")
+    machine.ingest()
+    machine.run_command("backup-bank", backup_path)
+    (kept_path,) = machine.directory.glob("backup-before-*.zip")
+    assert kept_path.read_bytes() == content
+
+
+def test_restored_files_are_private(machine, backup_path):
+    shutil.rmtree(machine.state)
+    machine.state.mkdir(0o755)
+    previous_mask = os.umask(0o022)
+    try:
+        machine.run_command("restore-bank", backup_path)
+    finally:
+        os.umask(previous_mask)
+    paths = [path for path in machine.state.rglob("*") if not path.name.endswith("lock")]
+    assert machine.load_examples().count_examples()
+    assert not [path for path in paths if path.stat().st_mode & 0o077]

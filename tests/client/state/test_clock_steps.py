@@ -1,0 +1,37 @@
+import time
+
+import pytest
+
+from fedspectra.client.standby.directives import load_directives
+from tests.support.client.state_bank import ACCOUNT_COUNT, Machine
+from tests.support.learning.examples.streams import list_examples
+
+STEP_SECONDS = 400 * 86_400
+
+
+def step_clock(monkeypatch, seconds, read_time=time.time):
+    monkeypatch.setattr(time, "time", lambda: read_time() + seconds)
+
+
+@pytest.mark.parametrize("seconds", [STEP_SECONDS, -STEP_SECONDS])
+def test_wrong_wall_clock_lets_nothing_expire(bank, monkeypatch, seconds):
+    machine, counts = Machine(bank), []
+    for week, offset in enumerate([min(seconds, 0), 0, seconds, 0], 1):
+        step_clock(monkeypatch, offset)
+        machine.run_command("erase", 1000 + week)
+        machine.exchange_directives()
+        bank.deliver_week(range(ACCOUNT_COUNT), fraud_ids=[week])
+        counts.append(machine.ingest().current.derived.examples.count_examples())
+    assert 0 < counts[0] < counts[1] < counts[2] < counts[3]
+    assert len(load_directives(machine.state).erasures) == 4
+
+
+def test_examples_and_erasures_expire_once_the_replicas_confirm_the_time(machine, monkeypatch):
+    machine.run_command("erase", 1000)
+    step_clock(monkeypatch, STEP_SECONDS)
+    machine.bank.version_time += STEP_SECONDS
+    machine.exchange_directives()
+    machine.bank.deliver_week(range(ACCOUNT_COUNT), fraud_ids=[3])
+    machine.ingest()
+    assert list_examples(machine.load_examples())["captured_at"].min() >= machine.bank.version_time
+    assert not load_directives(machine.state).erasures
