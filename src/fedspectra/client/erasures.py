@@ -25,8 +25,11 @@ from fedspectra.protocol.errors import FedspectraError, StorageError
 from fedspectra.system.files import create_directory, write_atomically
 from fedspectra.system.records import load_disposable_json
 from fedspectra.tables.erasures import Erasure, compact_erasure, load_erasures
-from fedspectra.tables.listing import erase_spooled_rows, list_topic_urls
-from fedspectra.tables.sources.spool import read_latest_record_time
+from fedspectra.tables.listing import locate_topic_spools
+from fedspectra.tables.sources.spool import lock_spool_directory, read_latest_record_time
+from fedspectra.tables.sources.spool_erasure import erase_rows
+from fedspectra.tables.sources.spooled_table import IdReader
+from fedspectra.tables.urls import Url
 
 APPLIED_FILE_NAME = "erasures-applied.json"
 
@@ -87,15 +90,21 @@ def apply_erasures(config: ClientConfig) -> ErasureResult:
                 erase(pending)
             applied[name] = {each.erasure_id for each in erasures}
 
-    def erase_rows(url_index: int, pending: Sequence[Erasure]) -> None:
-        url = urls[url_index]
-        count, damaged_paths = erase_spooled_rows(url, config.source, pending)
-        result.row_counts[str(url)] = result.row_counts.get(str(url), 0) + count
-        _reject_damaged_files(damaged_paths)
+    def erase_spool(path: Path, pending: Sequence[Erasure]) -> None:
+        with lock_spool_directory(path) as spool:
+            if spool.record_error:
+                raise StorageError(f"{spool.record_error}. Restore or delete {path}.")
+            if spool.record.topic.offsets:  # A database's spool follows its table.
+                reader = IdReader(url := urls.get(path), config.source)
+                result.row_counts[str(url or path)], paths = erase_rows(spool, reader, pending)
+                _reject_damaged_files(paths)
 
-    # The spools go first, because examples are captured from their rows.
-    for index, url in enumerate(urls := list_topic_urls(config.source)):
-        apply_to_store(f"spool {index} of {url}", partial(erase_rows, index))
+    # The spools go first, because examples are captured from their rows. Some have no URL now.
+    urls: dict[Path, Url] = {}
+    with record_error("spool"):
+        urls = locate_topic_spools(config.source)
+        for path in sorted({*urls, *directory.glob("spool/*/")}):
+            apply_to_store(f"spool/{path.name}", partial(erase_spool, path))
     with record_error("examples"):
         store = open_example_store(directory)
         result.example_count = store.apply_erasures()

@@ -2,11 +2,9 @@
 
 import importlib.util
 import logging
-from collections.abc import Sequence
 from pathlib import Path
 
 from fedspectra.protocol.errors import InputError
-from fedspectra.tables.erasures import Erasure, join_erased_keys
 from fedspectra.tables.parts import Listing, Part, SkippedFile, Source
 from fedspectra.tables.source import BankSource, Location, TableOptions
 from fedspectra.tables.sources.local import LocalSource, remove_linked_parts
@@ -74,24 +72,17 @@ def list_parts(location: Location, options: TableOptions | None = None) -> list[
     return [*list_location(location, options or TableOptions()).parts]
 
 
-def list_topic_urls(source: BankSource) -> list[Url]:
-    """Return the topics whose spools have accounts of `source`."""
-    return [
-        each
-        for location in (source.accounts, source.transfers, source.labels)
-        for each in (location if isinstance(location, tuple) else (location,))
-        if isinstance(each, Url) and each.scheme == "kafka"
-    ]
+def locate_topic_spools(source: BankSource) -> dict[Path, Url]:
+    """Return by its spool's directory each topic that has accounts of `source`."""
+    urls = {}
+    for name in ("accounts", "transfers", "labels"):
+        for each in source.list_locations(name):
+            if isinstance(each, Url) and each.scheme == "kafka":
+                _require_extra(each, "kafka", "confluent_kafka")
+                from fedspectra.tables.sources.kafka import KafkaSource
 
-
-def erase_spooled_rows(
-    url: Url, source: BankSource, erasures: Sequence[Erasure]
-) -> tuple[int, list[Path]]:
-    """Apply `erasures` to a topic's spool. Return the deleted row count, and the damaged parts."""
-    _require_extra(url, "kafka", "confluent_kafka")
-    from fedspectra.tables.sources.kafka import KafkaSource
-
-    return KafkaSource(url, source).erase_accounts(join_erased_keys(erasures)[0]), []
+                urls[KafkaSource(each, source).locate_spool()] = each
+    return urls
 
 
 def _require_extra(location: Url, extra: str, module: str) -> None:

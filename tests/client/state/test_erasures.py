@@ -80,6 +80,13 @@ def test_rows_after_an_erasure_are_a_new_customers_on_every_machine(machine):
     assert machine.list_stores_with(50) == {"examples", "spool", "log"}
 
 
+def test_erasure_reaches_the_spool_of_an_earlier_url(machine):
+    (directory,) = machine.state.glob("spool/*")
+    directory.rename(directory.with_name("0" * 16))
+    machine.run_command("erase", 50)
+    assert machine.read_spooled_rows() and not machine.list_stores_with(50)
+
+
 @pytest.mark.parametrize("seed", range(3))
 def test_erased_ids_never_return(machine, monkeypatch, seed):
     generator, bank, read_time = random.Random(seed), machine.bank, time.time

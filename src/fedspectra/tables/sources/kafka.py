@@ -11,21 +11,24 @@ import os
 import time
 from collections.abc import Iterator
 from contextlib import closing, contextmanager
+from pathlib import Path
 from typing import Any
 
 import polars as pl
 from confluent_kafka import Consumer, KafkaError, KafkaException, TopicPartition
 
-from fedspectra.arrays import UInt64Array
+from fedspectra.arrays import BoolArray
 from fedspectra.protocol.errors import InputError
 from fedspectra.tables.columns import normalize_name
+from fedspectra.tables.erasures import load_erasures
 from fedspectra.tables.json_records import Record, create_frame, decode_record, list_columns
 from fedspectra.tables.parts import Listing, SkippedFile
 from fedspectra.tables.source import TableOptions
 from fedspectra.tables.sources.kafka_log import TopicLog, check_consumer_error, describe_message
-from fedspectra.tables.sources.spool import Spool
+from fedspectra.tables.sources.spool import POSITION_COLUMNS, Spool
+from fedspectra.tables.sources.spool_erasure import find_erased_rows
 from fedspectra.tables.sources.spooled_table import (
-    POSITION_COLUMNS,
+    IdReader,
     SpooledTable,
     copy_source_spool,
     lock_source_spool,
@@ -89,18 +92,10 @@ class KafkaSource:
                 f"{self._url}: cannot read the topic ({self._redact_error(error)})."
             ) from None
 
-    def erase_accounts(self, keys: UInt64Array) -> int:
-        """Delete the spooled rows that have an account of `keys`, and return their number."""
-        erased_count = 0
-        with self._lock_spool() as spool:
-            table = SpooledTable(self._url, str(self._url), self._options, spool)
-            for name in spool.record.parts:
-                if (
-                    is_erased := table.find_account_rows(rows := spool.read_part(name), keys)
-                ).any():
-                    spool.write_part(name, rows.filter(~is_erased))
-                    erased_count += int(is_erased.sum())
-        return erased_count
+    def locate_spool(self) -> Path:
+        """Return the directory of the topic's spool."""
+        with lock_source_spool(self._url, str(self._url), self._selection) as spool:
+            return spool.directory
 
     @contextmanager
     def _lock_spool(self) -> Iterator[Spool]:
@@ -178,6 +173,12 @@ class KafkaSource:
         consumer.assign(assignments)
         return end_offsets
 
+    def _find_erased_rows(self, rows: pl.DataFrame, times: pl.Series) -> BoolArray:
+        """An erasure is recorded before it waits for the spool's lock, so none misses a batch."""
+        root = self._url.spool_directory or self._url.copied_directory
+        erasures = load_erasures(root.parent) if root else ()
+        return find_erased_rows(rows, times, IdReader(self._url, self._options), erasures)
+
     def _spool_messages(self, messages: list[Any], spool: Spool) -> dict[int, int]:
         """Add `messages` as a part. Return each partition's latest time in Unix milliseconds."""
         state = spool.record.topic
@@ -188,6 +189,7 @@ class KafkaSource:
                 "time": [message.timestamp()[1] for message in messages],
             }
         ).with_row_index()
+        written_times = positions["time"]
         # Sorting by this time keeps the order within each partition.
         time_ms = pl.col("time").clip(upper_bound=int(1000 * time.time()))
         positions = positions.with_columns(time_ms.cum_max().over("partition"))
@@ -198,7 +200,9 @@ class KafkaSource:
             hidden = dict(
                 zip(POSITION_COLUMNS, accepted["partition", "offset", "time"], strict=True)
             )
-            spool.add_part(rows.with_columns(**hidden), accepted["time"][0], accepted["time"][-1])
+            is_erased = self._find_erased_rows(rows, written_times[accepted["index"]])
+            rows = rows.with_columns(**hidden).filter(~is_erased)
+            spool.add_part(rows, accepted["time"][0], accepted["time"][-1])
         malformed = positions.filter(~is_object)
         state.malformed_count += len(malformed)
         for _, partition, offset, _ in malformed.tail(_REPORTED_OFFSET_COUNT).rows():

@@ -95,3 +95,6 @@ def _advance_offsets(present: Spool, saved: Spool) -> None:
     for partition, offset in saved_state.offsets.items():
         if offset > state.offsets.get(partition, -1):
             state.offsets[partition] = offset
+            state.last_records.pop(partition, None)
+            if last_record := saved_state.last_records.get(partition):
+                state.last_records[partition] = last_record

@@ -31,13 +31,17 @@ from fedspectra.tables.routing import qualify_ids
 from fedspectra.tables.source import BankSource, TableOptions, encode_options
 from fedspectra.tables.sources.directories import RefusedPart
 from fedspectra.tables.sources.malformed_rows import check_rows
-from fedspectra.tables.sources.spool import PartCheck, Spool, get_spool_directory, lock_spool
+from fedspectra.tables.sources.spool import (
+    POSITION_COLUMNS,
+    PartCheck,
+    Spool,
+    get_spool_directory,
+    lock_spool,
+)
 from fedspectra.tables.sources.spool_parts import DamagedPart
 from fedspectra.tables.table import Table
 from fedspectra.tables.urls import Url
 
-POSITION_COLUMNS = ("partition of the record", "offset of the record", "time of the record")
-"""Hidden columns of a topic's parts. The time is in Unix milliseconds."""
 _VOTING_ROW_COUNT = 1000
 """The table's first parts with so many rows determine its currency, and not one stray record."""
 _MIN_REPORTED_ROW_COUNT = 10
@@ -82,15 +86,41 @@ def _compute_identity(selection: object) -> str:
     return xxhash.xxh3_128_hexdigest(msgspec.json.encode(selection, order="deterministic"))
 
 
+class IdReader:
+    """Finds the account ids in rows, valid or not, of `url`, or of any table without `url`."""
+
+    def __init__(self, url: Url | None, options: TableOptions) -> None:
+        self.options = options
+        names = _list_table_names(url, options) if url else _ID_ROLES
+        self._roles = {role: bank for name in names for role, bank in _ID_ROLES[name].items()}
+
+    def iter_keys(self, rows: pl.DataFrame) -> Iterator[tuple[UInt64Array, BoolArray]]:
+        """Yield the keys of each column of ids, and whether each of `rows` has an id there."""
+        header, columns = Header("the spool", rows.columns), self.options.columns
+        for role, bank_role in self._roles.items():
+            for column in header.list_spellings(columns.get(role, role)):
+                ids = _convert_valid_ids(rows[column], FileContext(header.origin, self.options))
+                if columns.get("account_bank"):
+                    banks = pl.repeat(None, len(rows), dtype=pl.String, eager=True)
+                    for bank_column in header.list_spellings(columns[bank_role]):
+                        banks = banks.fill_null(rows[bank_column].cast(pl.String))
+                    ids = qualify_ids(ids, banks)
+                yield compute_node_keys(ids), ids.is_not_null().to_numpy()
+
+
+def _list_table_names(url: Url, options: TableOptions) -> list[str]:
+    if isinstance(options, BankSource):
+        return [name for name in _ID_ROLES if url in options.list_locations(name)]
+    return ["transfers"]
+
+
 class SpooledTable:
     """The rows of `url` in `spool`, which the tables of `options` that have this URL read."""
 
     def __init__(self, url: Url, name: str, options: TableOptions, spool: Spool) -> None:
         self._name, self._options, self._spool = name, options, spool
         self._is_topic = url.scheme == "kafka"
-        self._table_names = ["transfers"]
-        if isinstance(options, BankSource):
-            self._table_names = [n for n in _ID_ROLES if url in options.list_locations(n)]
+        self._table_names = _list_table_names(url, options)
 
     def list_parts(self) -> Listing:
         """Check the new and changed parts, and return all that have valid rows."""
@@ -112,22 +142,6 @@ class SpooledTable:
             message = f"most of the latest {noun} of {self._name} are {reason}"
             parts.append(RefusedPart(str(self._spool.directory), 1, subject, message=message))
         return Listing(parts, [SkippedFile(subject, reason)])
-
-    def find_account_rows(self, rows: pl.DataFrame, keys: UInt64Array) -> BoolArray:
-        """Return whether each of `rows`, valid or not, has an account with one of the `keys`."""
-        header, is_found = Header(self._name, rows.columns), np.zeros(len(rows), np.bool_)
-        columns = self._options.columns
-        roles = {k: v for name in self._table_names for k, v in _ID_ROLES[name].items()}
-        for role, bank_role in roles.items():
-            for column in header.list_spellings(columns.get(role, role)):
-                ids = _convert_valid_ids(rows[column], FileContext(self._name, self._options))
-                if columns.get("account_bank"):
-                    banks = pl.repeat(None, len(rows), dtype=pl.String, eager=True)
-                    for bank_column in header.list_spellings(columns[bank_role]):
-                        banks = banks.fill_null(rows[bank_column].cast(pl.String))
-                    ids = qualify_ids(ids, banks)
-                is_found |= np.isin(compute_node_keys(ids), keys) & ids.is_not_null().to_numpy()
-        return is_found
 
     @cached_property
     def _parts(self) -> list[Part]:
