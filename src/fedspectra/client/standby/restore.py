@@ -25,6 +25,8 @@ from fedspectra.system.locks import try_lock_state
 from fedspectra.tables.sources.spool import Spool, lock_spool_directory
 from fedspectra.tables.sources.spool_merge import merge_spools
 
+_PINNED_NAME = "pinned.bin"
+
 
 def restore_bank_backup(config: ClientConfig, path: Path, *, replaces_examples: bool) -> Inventory:
     """Restore the backup at `path`, and return what the state directory then has.
@@ -50,7 +52,7 @@ def restore_bank_backup(config: ClientConfig, path: Path, *, replaces_examples: 
             saved_directives = directives.load_directives(staging)
             pin = directives.update_directives(directory, lambda _: saved_directives).pin
             if pin != present_pin:
-                (directory / "gate" / "pinned.bin").unlink(missing_ok=True)
+                (directory / "gate" / _PINNED_NAME).unlink(missing_ok=True)
             _delete_derived_entries(directory, present, staging)
             _restore_examples(directory, present, staging, saved, replaces_examples)
             _restore_row_order(directory / "row-order", staging / "row-order")
@@ -134,11 +136,15 @@ def _restore_row_order(directory: Path, saved_directory: Path) -> None:
 
 
 def _restore_gate(directory: Path, saved_directory: Path, has_saved_pin: bool) -> None:
-    """Take each of the gate's files from the backup unless the state has a later one."""
+    """Take the gate's selection from the backup unless the state has one that is as late."""
     present, saved = (load_model_version(d, "accepted.bin") for d in (directory, saved_directory))
-    is_saved_later = present is None or (saved is not None and saved.version > present.version)
     create_directory(directory, 0o700)
-    has_saved_pin &= load_model_version(directory, "pinned.bin") is None
-    for path in saved_directory.glob("*"):
-        if has_saved_pin if path.name == "pinned.bin" else is_saved_later:
-            path.replace(directory / path.name)
+    names = {path.name for path in saved_directory.glob("*")}
+    present_names = {path.name for path in directory.iterdir()} - {_PINNED_NAME}
+    if has_saved_pin and _PINNED_NAME in names and not load_model_version(directory, _PINNED_NAME):
+        (saved_directory / _PINNED_NAME).replace(directory / _PINNED_NAME)
+    if not present_names or (present and saved and saved.version > present.version):
+        for name in sorted(names - {_PINNED_NAME}):
+            (saved_directory / name).replace(directory / name)
+        for name in present_names - names:
+            (directory / name).unlink()
