@@ -21,7 +21,7 @@ from fedspectra.graph.storage.mappings import FileMappings, map_private_copy
 from fedspectra.graph.storage.writer import ArrayWriter
 from fedspectra.kernels.threads import get_thread_count
 from fedspectra.protocol.errors import StorageError
-from fedspectra.system.files import sync_directory
+from fedspectra.system.files import is_media_error, sync_directory
 
 Arrays = Mapping[ArrayReference, NDArray[Any]]
 
@@ -184,10 +184,16 @@ class FileStorage(ArrayStorage):
         if writer := self._writers.get(array.name):
             writer.wait_until_written()
         path, byte_count = self._locate_values(array)
-        if byte_count < _MIN_MAPPED_BYTES and not array.base:
-            return np.fromfile(path, array.dtype, array.length)
-        base = self._locate_values(array.base) if array.base else None
-        return self._mappings.map_prefix(path, byte_count, base).view(array.dtype)
+        try:
+            if byte_count < _MIN_MAPPED_BYTES and not array.base:
+                with path.open("rb") as file:  # `np.fromfile` would hide a read error.
+                    return np.frombuffer(bytearray(file.read(byte_count)), array.dtype)
+            base = self._locate_values(array.base) if array.base else None
+            return self._mappings.map_prefix(path, byte_count, base).view(array.dtype)
+        except OSError as error:
+            if is_media_error(error):
+                raise create_damage_error(path, f"is unreadable ({error.strerror})") from error
+            raise
 
     def _locate_values(self, array: ArrayReference) -> tuple[Path, int]:
         """Return the path and byte count of `array`, or raise if its file lacks those bytes."""
