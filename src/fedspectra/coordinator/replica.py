@@ -192,7 +192,7 @@ class Replica:
                 tasks.create_task(self._drive_rounds())
                 tasks.create_task(self._check_before_rounds())
                 tasks.create_task(self._changes.run())
-                tasks.create_task(Packer(self.store, self.chain).run())
+                tasks.create_task(self._pack_versions())
                 tasks.create_task(self.certificates.run())
                 tasks.create_task(self.audit_log.follow_commits(self.chain.advanced))
                 while True:
@@ -352,6 +352,11 @@ class Replica:
     async def _drive_rounds(self) -> None:
         await complete_upgrade(self.metadata, self.config.configuration)
         await self.driver.run()
+
+    async def _pack_versions(self) -> None:
+        # A replica of release 0.4 would take a copied pack for more versions than it has.
+        await self.metadata.changed.wait_until(lambda: self.state.is_upgraded)
+        await Packer(self.store, self.chain).run()
 
     async def _announce_versions(self) -> None:
         """End the long polls after the checkpoints, which their replies would otherwise delay."""

@@ -23,7 +23,7 @@ from fedspectra.protocol.operator import (
     Backup,
     read_backup,
 )
-from fedspectra.protocol.pack_format import DIGEST_BYTES, PackIndex, is_intact_pack
+from fedspectra.protocol.pack_format import PackIndex, is_intact_pack
 from fedspectra.protocol.packs import PackDirectory
 from fedspectra.protocol.wire import RejectedError, VersionHeader, decode_message
 from fedspectra.system.files import create_directory, try_lock_file, write_atomically
@@ -173,7 +173,7 @@ def _delete_packed_blobs(directory: Path, packs: PackDirectory) -> None:
     names = {path.name for path in directory.iterdir()}
     for pack_name in [*packs.intact_names]:
         for frame in index.frames if (index := packs.read_index(pack_name)) else ():
-            for digest in names.intersection(frame.digests.hex(" ", DIGEST_BYTES).split()):
+            for digest in names.intersection(frame.list_digests()):
                 if packs.read_blob(digest) is not None:
                     (directory / digest).unlink(missing_ok=True)
 

@@ -9,7 +9,7 @@ import io
 import lzma
 import zipfile
 import zlib
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping
 from itertools import accumulate
 from typing import IO, Literal, NamedTuple
 
@@ -37,12 +37,22 @@ class Link(NamedTuple):
     header_digest: Digest
 
 
+class VersionRange(NamedTuple):
+    """A pack has the version `last`, and each of its ancestors from the version `first` on."""
+
+    first: int
+    last: int
+
+
 class FrameIndex(Message, frozen=True):
     """The blobs of one frame, in order."""
 
     digests: bytes
     """Their binary digests, concatenated."""
     lengths: list[int]
+
+    def list_digests(self) -> list[Digest]:
+        return self.digests.hex(" ", DIGEST_BYTES).split()
 
 
 class PackIndex(Message, frozen=True, kw_only=True):
@@ -54,6 +64,10 @@ class PackIndex(Message, frozen=True, kw_only=True):
     """Oldest first."""
     frames: list[FrameIndex]
 
+    def list_digests(self) -> list[Digest]:
+        """Return the blobs in the order of their frames."""
+        return [digest for frame in self.frames for digest in frame.list_digests()]
+
 
 def encode_frame(blobs: Mapping[Digest, bytes]) -> tuple[FrameIndex, bytes]:
     """Return the index and the compressed content of a frame with `blobs`."""
@@ -61,17 +75,34 @@ def encode_frame(blobs: Mapping[Digest, bytes]) -> tuple[FrameIndex, bytes]:
     return index, zstandard.compress(b"".join(blobs.values()), _COMPRESSION_LEVEL)
 
 
+class PackWriter:
+    """Builds one pack in memory, with one copy of its frames."""
+
+    def __init__(self) -> None:
+        self._buffer = io.BytesIO()
+        self._archive = zipfile.ZipFile(self._buffer, "w")
+        self._frames: list[FrameIndex] = []
+
+    def add_frame(self, index: FrameIndex, content: bytes) -> None:
+        """Append a result of `encode_frame`."""
+        self._archive.writestr(f"{len(self._frames)}.zst", content)
+        self._frames.append(index)
+
+    def finish_pack(self, headers: Mapping[Digest, VersionHeader]) -> bytes:
+        """Return the pack of the versions with `headers`, oldest first."""
+        with self._archive as archive:
+            archive.writestr("index", msgspec.msgpack.encode(_create_index(headers, self._frames)))
+        return self._buffer.getvalue()
+
+
 def encode_pack(
-    headers: Mapping[Digest, VersionHeader], frames: Sequence[tuple[FrameIndex, bytes]]
+    headers: Mapping[Digest, VersionHeader], frames: Iterable[tuple[FrameIndex, bytes]]
 ) -> bytes:
     """Return the pack of the versions with `headers`, oldest first, whose blobs are in `frames`."""
-    index = _create_index(headers, [frame_index for frame_index, _ in frames])
-    buffer = io.BytesIO()
-    with zipfile.ZipFile(buffer, "w") as archive:
-        for number, (_, content) in enumerate(frames):
-            archive.writestr(f"{number}.zst", content)
-        archive.writestr("index", msgspec.msgpack.encode(index))
-    return buffer.getvalue()
+    writer = PackWriter()
+    for frame in frames:
+        writer.add_frame(*frame)
+    return writer.finish_pack(headers)
 
 
 def read_index(file: IO[bytes]) -> PackIndex:
@@ -93,8 +124,7 @@ def read_frame(file: IO[bytes], index: PackIndex, number: int) -> dict[Digest, m
     with _open_archive(file) as archive:
         content = memoryview(zstandard.decompress(archive.read(f"{number}.zst")))
     frame = index.frames[number]
-    digests = frame.digests.hex(" ", DIGEST_BYTES).split()
-    extents = zip(digests, frame.lengths, accumulate(frame.lengths), strict=True)
+    extents = zip(frame.list_digests(), frame.lengths, accumulate(frame.lengths), strict=True)
     return {digest: content[end - length : end] for digest, length, end in extents}
 
 

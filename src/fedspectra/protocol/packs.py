@@ -13,7 +13,7 @@ import numpy as np
 from fedspectra.protocol import pack_format
 from fedspectra.protocol.base import Digest, compute_digest
 from fedspectra.protocol.errors import StorageError
-from fedspectra.protocol.pack_format import DIGEST_BYTES, DamagedPackError, PackIndex
+from fedspectra.protocol.pack_format import DIGEST_BYTES, DamagedPackError, PackIndex, VersionRange
 
 logger = logging.getLogger(__name__)
 
@@ -32,6 +32,10 @@ class PackDirectory:
         self.path = path
         self.intact_names: set[Digest] = set()
         """The packs in which no read has found damage."""
+        self.damaged_names: set[Digest] = set()
+        self.damage_count = 0
+        """How often a pack was added to `damaged_names`."""
+        self._ranges: dict[Digest, VersionRange] = {}
         self._lock = threading.Lock()
         self._frames: list[tuple[Digest, int]] = []
         self._prefixes = np.empty(0, np.uint64)
@@ -41,7 +45,11 @@ class PackDirectory:
 
     def index_packs(self, *names: Digest) -> None:
         """Make the blobs of the files `names`, which are new or replaced, readable."""
-        frames = {name: index.frames for name in names if (index := self.read_index(name))}
+        frames, ranges = {}, {}
+        for name in names:
+            if index := self.read_index(name):
+                frames[name] = index.frames
+                ranges[name] = VersionRange(index.links[0].version, index.links[-1].version)
         with self._lock:
             prefixes, positions = [self._prefixes], [self._frame_positions]
             for name in frames:
@@ -53,7 +61,14 @@ class PackDirectory:
             order = np.argsort(all_prefixes := np.concatenate(prefixes), kind="stable")
             self._prefixes = all_prefixes[order]
             self._frame_positions = np.concatenate(positions)[order]
+            self._ranges |= ranges
             self.intact_names.update(frames)
+            self.damaged_names.difference_update(frames)
+
+    def list_intact_packs(self) -> dict[Digest, VersionRange]:
+        """Return the versions that the index of each of `intact_names` lists."""
+        with self._lock:
+            return {name: self._ranges[name] for name in self.intact_names}
 
     def read_index(self, name: Digest) -> PackIndex | None:
         """Return the index of the pack `name`, or None if it is missing or damaged."""
@@ -120,4 +135,7 @@ class PackDirectory:
 
     def _record_damage(self, name: Digest, error: DamagedPackError) -> None:
         logger.warning("%s is damaged: %s", self.path / name, error)
-        self.intact_names.discard(name)
+        with self._lock:
+            self.intact_names.discard(name)
+            self.damage_count += name not in self.damaged_names
+            self.damaged_names.add(name)

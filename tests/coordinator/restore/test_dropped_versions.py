@@ -79,9 +79,9 @@ async def test_restore_drops_only_the_versions_whose_headers_are_lost(cluster, l
     assert (await restore_cluster(cluster, 100, discard_later_data=True)).version == LAST_VERSION
     for version in range(101, 105):
         await cluster.run_round(version, "a")
-    # Packs still end at every third version of the whole history, which has 101 after 9.
+    # Packs still end before every third version number.
     replica = cluster.replicas[0]
-    pack_name = replica.chain.find_header_digest(102)
+    pack_name = replica.chain.find_header_digest(101)
     await wait_until(lambda: pack_name in replica.store.disk.packs.intact_names)
     await stop_cluster(cluster)
     await cluster.start_replicas(0)

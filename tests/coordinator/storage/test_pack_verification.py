@@ -4,12 +4,13 @@ import shutil
 
 import pytest
 
-from fedspectra.coordinator.storage import packing, recovery
+from fedspectra.coordinator.storage import recovery
 from fedspectra.protocol.pack_format import is_intact_pack
 from tests.support.coordinator.cluster import run_cluster
 from tests.support.coordinator.storage.packs import (
     assert_serves_every_blob,
     commit_versions,
+    disable_packing,
     get_first_pack,
     is_packed,
     use_small_packs,  # noqa: F401
@@ -24,7 +25,7 @@ async def packed_cluster(tmp_path, monkeypatch):
     async with run_cluster(tmp_path, {"a": 1}, replica_count=3, staleness_limit=1) as cluster:
         await commit_versions(cluster)
         await wait_until(lambda: all(is_packed(cluster, index) for index in range(3)))
-        monkeypatch.setattr(packing, "list_pack_ranges", lambda _: {})
+        disable_packing(monkeypatch)
         yield cluster
 
 

@@ -5,7 +5,6 @@ import pytest
 
 from fedspectra.coordinator.etcd import admission
 from fedspectra.coordinator.restore import restore_replica
-from fedspectra.coordinator.storage import packing
 from fedspectra.coordinator.storage.disk import DiskStore
 from fedspectra.operator import OperatorClient
 from fedspectra.protocol.errors import StorageError
@@ -18,6 +17,7 @@ from tests.support.coordinator.storage.packs import (
     assert_serves_every_blob,
     cluster,  # noqa: F401
     commit_versions,
+    disable_packing,
     get_first_pack,
     is_packed,
     merge_blobs,
@@ -36,7 +36,7 @@ async def test_packed_versions_are_served_after_every_replica_restarts(cluster):
 async def test_empty_replica_copies_packs_before_it_is_ready(cluster, monkeypatch):  # noqa: F811
     await cluster.stop_replicas(2)
     shutil.rmtree(cluster.get_data_directory(2))
-    monkeypatch.setattr(packing, "list_pack_ranges", lambda _: {})
+    disable_packing(monkeypatch)
     await cluster.start_replicas(2)
     assert get_first_pack(cluster, 2).exists()
     await wait_until(lambda: is_packed(cluster, 2))

@@ -23,6 +23,7 @@ from fedspectra.coordinator.storage.disk import (
     read_file,
 )
 from fedspectra.coordinator.storage.peers import LOST_HEADER
+from fedspectra.coordinator.storage.replication import PACK_LIST_PATH
 from fedspectra.protocol.errors import StorageError
 from fedspectra.protocol.limits import MAX_BANK_COUNT, MAX_ENTRY_BYTES, MAX_MODEL_BYTES
 from fedspectra.protocol.wire import RejectedError
@@ -133,6 +134,13 @@ async def get_ancestors(context: ApiContext, request: Request) -> Response:
 @ROUTES.add_route("GET", "/v1/packs", *MONITORING_ROLES)
 async def list_packs(context: ApiContext, request: Request) -> Response:
     return create_json_response([*context.replica.store.disk.packs.intact_names])
+
+
+@ROUTES.add_route("GET", PACK_LIST_PATH, "replica")
+async def list_pack_ranges(context: ApiContext, request: Request) -> Response:
+    if ranges := context.replica.store.disk.packs.list_intact_packs():
+        return create_json_response(ranges)
+    return create_file_response(context, request, None)
 
 
 @ROUTES.add_route("GET", f"/v1/packs/(?P<name>{DIGEST_PATTERN})", *MONITORING_ROLES)

@@ -7,10 +7,12 @@ committed files that no replica has. `checkpoint` is what a restore reads.
 """
 
 import contextlib
+import io
 import logging
 import os
 import re
 import sys
+import threading
 import time
 import uuid
 from collections.abc import Iterable, Sequence
@@ -23,6 +25,7 @@ from fedspectra.coordinator.load.disk_timer import DiskTimer
 from fedspectra.coordinator.rounds.records import Batch, StoredUpdate
 from fedspectra.protocol.base import Buffer, Digest, compute_digest
 from fedspectra.protocol.errors import StorageError
+from fedspectra.protocol.pack_format import read_index
 from fedspectra.protocol.packs import PackDirectory
 from fedspectra.protocol.wire import VersionHeader, decode_message
 from fedspectra.system.files import create_directory, sync_directory
@@ -108,6 +111,8 @@ class DiskStore:
         # Single files are deleted in favor of packs, whose renames a crash may have left unsynced.
         sync_directory(data_directory / "packs")
         self.packs = PackDirectory(data_directory / "packs")
+        self._pack_lock = threading.Lock()
+        """Keeps a single file from being deleted in favor of a pack that is being replaced."""
         for name in ("blobs", "packs", "segments", "staging"):
             if (data_directory / name).stat().st_mode & 0o077:
                 (data_directory / name).chmod(0o700)
@@ -137,9 +142,17 @@ class DiskStore:
         self._delete_loss_record(digest)
 
     def write_pack(self, name: Digest, parts: Sequence[Buffer]) -> None:
-        """Store the concatenation of `parts` durably, and make its blobs readable."""
-        self._write_file(self.packs.path / name, parts)
-        self.packs.index_packs(name)
+        """Store the concatenation of `parts` durably, and make its blobs readable.
+
+        If that replaces a pack with other blobs, those become single files.
+        """
+        with self._pack_lock:
+            for digest in self._list_replaced_blobs(name, parts):
+                if (content := self.packs.read_blob(digest)) is not None:
+                    self.write_blob(digest, [content])
+            self._write_file(self.packs.path / name, parts)
+            self.packs.index_packs(name)
+            self.packs.clear_cache()
 
     def write_segment(self, name: str, parts: Sequence[Buffer]) -> None:
         """Store the concatenation of `parts` durably."""
@@ -217,8 +230,9 @@ class DiskStore:
                 names = (path.name for path in self._blob_directory.iterdir())
                 digests = filter(re.compile(DIGEST_PATTERN).fullmatch, names)
             for digest in digests:
-                if self.packs.read_blob(digest) is not None:
-                    (self._blob_directory / digest).unlink(missing_ok=True)
+                with self._pack_lock:
+                    if self.packs.read_blob(digest) is not None:
+                        (self._blob_directory / digest).unlink(missing_ok=True)
         except OSError as error:
             raise StorageError(f"{self._blob_directory}: cannot delete: {error}") from error
 
@@ -241,6 +255,20 @@ class DiskStore:
         while self._abandoned_paths:
             with contextlib.suppress(OSError):
                 self._abandoned_paths.pop().unlink()
+
+    def delete_outdated_losses(self) -> None:
+        """Remove from `lost_names` the blobs that this disk has again, as from a copied pack."""
+        for name in filter(re.compile(DIGEST_PATTERN).fullmatch, [*self.lost_names]):
+            with contextlib.suppress(StorageError):
+                if self.read_blob(name) is not None:
+                    self._delete_loss_record(name)
+
+    def _list_replaced_blobs(self, name: Digest, parts: Sequence[Buffer]) -> list[Digest]:
+        """Return the blobs that the stored pack `name` lists, and the pack in `parts` does not."""
+        if not ((self.packs.path / name).exists() and (index := self.packs.read_index(name))):
+            return []
+        new_digests = set(read_index(io.BytesIO(b"".join(parts))).list_digests())
+        return [digest for digest in index.list_digests() if digest not in new_digests]
 
     def _delete_loss_record(self, name: str) -> None:
         if name in self.lost_names:

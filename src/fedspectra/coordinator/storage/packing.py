@@ -1,10 +1,12 @@
-"""Moving old versions from single files into packs."""
+"""Moving old versions from single files into packs.
+
+Only a pack's index says which versions it has. Two replicas' packs of one name can differ.
+"""
 
 import asyncio
 import bisect
-import itertools
 import logging
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 
 from fedspectra.coordinator.storage.chain import VersionChain
 from fedspectra.coordinator.storage.replication import BlobNotFoundError, ReplicatedStore
@@ -12,9 +14,9 @@ from fedspectra.protocol.base import Digest, compute_digest
 from fedspectra.protocol.errors import StorageError, UnavailableError
 from fedspectra.protocol.pack_format import (
     FRAME_BYTES,
-    FrameIndex,
+    PackWriter,
+    VersionRange,
     encode_frame,
-    encode_pack,
     is_intact_pack,
 )
 from fedspectra.protocol.wire import VersionHeader, decode_message
@@ -22,86 +24,113 @@ from fedspectra.protocol.wire import VersionHeader, decode_message
 logger = logging.getLogger(__name__)
 
 MAX_PACK_VERSION_COUNT = 128
-_MAX_PACK_MODEL_BYTES = 32 << 20
-"""A pack of large models has fewer versions, because it is built and sent in memory."""
+"""A pack ends before each multiple of this version number, so the replicas' packs stay alike."""
+PACK_BYTES = 64 << 20
+"""A pack also ends once its blobs have this size, because it is built and sent in memory."""
 UNPACKED_VERSION_COUNT = 32
 """The latest versions, which rounds and late banks read, stay in single files."""
 _INTERVAL = 1.0
 _RETRY_DELAY = 30.0
 
 
-def list_pack_ranges(chain: VersionChain) -> dict[Digest, slice]:
-    """Return the range of `chain.versions` of each pack that is due, by the pack's name.
+def locate_packs(chain: VersionChain, ranges: Mapping[Digest, VersionRange]) -> dict[Digest, slice]:
+    """Return the part of `chain.versions` in each of the packs `ranges` that belongs to `chain`."""
+    return {
+        name: slice(bisect.bisect_left(chain.versions, first), bisect.bisect(chain.versions, last))
+        for name, (first, last) in ranges.items()
+        if chain.find_header_digest(last) == name
+    }
 
-    The ranges are the same at every replica, because the size of the model never changes.
-    Versions that are lost in a gap still count, so that the later packs keep their ranges.
-    """
-    length = min(max(_MAX_PACK_MODEL_BYTES // len(chain.latest.model), 1), MAX_PACK_VERSION_COUNT)
-    versions, ranges, lost_count = chain.versions, {}, 0
-    starts = sorted({0, *(bisect.bisect_left(versions, version) for version in chain.gap_ends)})
-    for start, stop in itertools.pairwise([*starts, len(versions)]):
-        lost_count += versions[start] - (versions[start - 1] + 1 if start else 0)
-        first_end = start + -(start + lost_count) % length + length
-        for end in range(first_end, min(stop, len(versions) - UNPACKED_VERSION_COUNT) + 1, length):
-            ranges[chain.get_header_digest(end - 1)] = slice(end - length, end)
-    return ranges
+
+def list_unpacked_indices(indices: range, packs: Iterable[slice]) -> list[int]:
+    """Return the `indices` that are in none of `packs`, in increasing order."""
+    result, start = list[int](), indices.start
+    for pack in sorted(packs):
+        result += range(start, min(pack.start, indices.stop))
+        start = max(start, pack.stop)
+    return [*result, *range(start, indices.stop)]
 
 
 class Packer:
-    """Writes each pack that this replica lacks or has found damaged."""
+    """Packs each old version that is in no intact pack of this replica."""
 
     def __init__(self, store: ReplicatedStore, chain: VersionChain) -> None:
         self._store = store
         self._chain = chain
-        self._incomplete_names: set[Digest] = set()
+        self._version_sizes: dict[int, int | None] = {}
+        """The bytes of each version that awaits its pack, or None if one of its blobs is lost."""
 
     async def run(self) -> None:
         """Pack until cancelled."""
-        disk = self._store.disk
+        disk, packed_counts = self._store.disk, None
         while True:
             try:
                 # A crash or a failure may have come between writing a pack and deleting its files.
                 await asyncio.to_thread(disk.delete_packed_blobs)
                 while True:
-                    await self._write_missing_packs()
+                    counts = len(self._chain.versions), disk.packs.damage_count
+                    if counts != packed_counts:
+                        await self._write_missing_packs()
+                        packed_counts = counts
                     await asyncio.sleep(_INTERVAL)
             except (StorageError, UnavailableError) as error:
                 logger.warning("packing old versions will be repeated: %s", error)
                 await asyncio.sleep(_RETRY_DELAY)
 
     async def _write_missing_packs(self) -> None:
-        for name, indices in list_pack_ranges(self._chain).items():
-            if name in self._store.disk.packs.intact_names or name in self._incomplete_names:
-                continue
-            versions = self._chain.versions[indices]
-            try:
-                await self._write_pack(name, versions)
-            except BlobNotFoundError as error:
-                self._incomplete_names.add(name)
-                logger.error(
-                    "versions %d to %d stay unpacked: %s", versions[0], versions[-1], error
-                )
+        chain, packs = self._chain, self._store.disk.packs
+        packed = locate_packs(chain, packs.list_intact_packs()).values()
+        old_count = len(chain.versions) - UNPACKED_VERSION_COUNT
+        indices = list_unpacked_indices(range(len(chain.versions)), packed)
+        unpacked_indices, versions, byte_count = set(indices), [], 0
+        for index in indices[: bisect.bisect_left(indices, old_count)]:
+            if (size := await self._measure_version(version := chain.versions[index])) is not None:
+                versions.append(version)
+                byte_count += size
+            if versions and (
+                size is None
+                or byte_count >= PACK_BYTES
+                or (version + 1) % MAX_PACK_VERSION_COUNT == 0
+                or index + 1 not in unpacked_indices
+                or chain.versions[index + 1] in chain.gap_ends
+                or chain.get_header_digest(index) in packs.damaged_names
+            ):
+                await self._write_pack(versions)
+                versions, byte_count = [], 0
 
-    async def _write_pack(self, name: Digest, versions: Iterable[int]) -> None:
+    async def _measure_version(self, version: int) -> int | None:
+        if version not in self._version_sizes:
+            try:
+                digests = (await self._chain.read_header(version)).blob_digests
+                sizes = [len(await self._store.read_blob(digest)) for digest in digests]
+                self._version_sizes[version] = sum(sizes)
+            except BlobNotFoundError as error:
+                self._version_sizes[version] = None
+                logger.error("version %d stays unpacked: %s", version, error)
+        return self._version_sizes[version]
+
+    async def _write_pack(self, versions: list[int]) -> None:
+        for version in versions:  # After a failure, a blob may have been lost.
+            del self._version_sizes[version]
         contents = [await self._chain.read_header_content(version) for version in versions]
         headers = {compute_digest(each): decode_message(each, VersionHeader) for each in contents}
-        groups = group_blobs(headers)
-        frames = [frame for digests in groups for frame in await self._encode_frames(digests)]
-        content = await asyncio.to_thread(encode_pack, headers, frames)
+        name, groups, writer = compute_digest(contents[-1]), group_blobs(headers), PackWriter()
+        for digests in groups:
+            await self._add_frames(writer, digests)
+        content = await asyncio.to_thread(writer.finish_pack, headers)
         if not await asyncio.to_thread(is_intact_pack, name, content):
             raise StorageError(f"the new pack {name} does not return the blobs that it was given")
         await asyncio.to_thread(self._store.disk.write_pack, name, [content])
         for digests in groups:
             await asyncio.to_thread(self._store.disk.delete_packed_blobs, digests)
 
-    async def _encode_frames(self, digests: list[Digest]) -> list[tuple[FrameIndex, bytes]]:
-        frames, blobs = [], {}
+    async def _add_frames(self, writer: PackWriter, digests: list[Digest]) -> None:
+        blobs = {}
         for digest in digests:
             blobs[digest] = await self._store.read_blob(digest)
             if digest == digests[-1] or sum(map(len, blobs.values())) >= FRAME_BYTES:
-                frames.append(await asyncio.to_thread(encode_frame, blobs))
-                blobs = {}
-        return frames
+                await asyncio.to_thread(lambda: writer.add_frame(*encode_frame(blobs)))
+                blobs.clear()
 
 
 def group_blobs(headers: dict[Digest, VersionHeader]) -> list[list[Digest]]:

@@ -11,10 +11,11 @@ from typing import TypeVar
 
 from fedspectra.coordinator.health import HealthMonitor
 from fedspectra.coordinator.rounds.records import Batch
+from fedspectra.coordinator.storage import packing
 from fedspectra.coordinator.storage.chain import VersionChain
 from fedspectra.coordinator.storage.detector_states import recover_detector_state
 from fedspectra.coordinator.storage.metadata import MetadataStore
-from fedspectra.coordinator.storage.packing import list_pack_ranges
+from fedspectra.coordinator.storage.packing import list_unpacked_indices, locate_packs
 from fedspectra.coordinator.storage.replication import BlobNotFoundError, ReplicatedStore
 from fedspectra.protocol.base import Digest
 from fedspectra.protocol.errors import StorageError, UnavailableError
@@ -130,46 +131,49 @@ class Recovery:
                 raise
 
     async def _recover_new_versions(self) -> None:
-        versions = self._chain.versions[self._recovered_version_count :]
-        if not versions:
+        chain, disk = self._chain, self._store.disk
+        if not (indices := range(self._recovered_version_count, len(chain.versions))):
             return
-        packs = {
-            name: self._chain.versions[indices]
-            for name, indices in list_pack_ranges(self._chain).items()
-            if indices.stop > self._recovered_version_count
-        }
 
-        def select_unpacked(candidates: Iterable[int]) -> list[int]:
-            names = self._store.disk.packs.intact_names
-            packed = (packs[name] for name in packs if name in names)
-            return sorted(set(candidates).difference(*packed), reverse=True)
+        def locate_local_packs() -> dict[Digest, slice]:
+            ranges, first_version = disk.packs.list_intact_packs(), chain.versions[indices.start]
+            return locate_packs(chain, {k: v for k, v in ranges.items() if v.last >= first_version})
 
-        damaged_names = await self._find_damaged_packs(packs)
-        self._store.disk.packs.clear_cache()  # A cached frame would hide its damage.
-        incomplete = await self._find_incomplete_versions(select_unpacked(versions))
-        incomplete.update(*(packs[name] for name in damaged_names))
-        missing_packs = [
-            name
-            for name in reversed(packs)
-            if len(incomplete.intersection(packs[name])) >= _MIN_MISSING_SHARE * len(packs[name])
-        ]
-        await _recover_all(self._recover_pack, missing_packs)
-        await _recover_all(self._recover_version, select_unpacked(incomplete))
-        self._recovered_version_count += len(versions)
+        def list_unpacked_versions() -> list[int]:
+            unpacked = list_unpacked_indices(indices, locate_local_packs().values())
+            return [chain.versions[index] for index in reversed(unpacked)]
 
-    async def _find_damaged_packs(self, names: Iterable[Digest]) -> list[Digest]:
-        """Verify those of the packs `names` that exist. A repeated call skips the intact ones."""
-        packs, damaged_names = self._store.disk.packs, []
+        await _recover_all(self._verify_pack, locate_local_packs().keys() - self._verified_packs)
+        disk.packs.clear_cache()  # A cached frame would hide its damage.
+        versions = list_unpacked_versions()
+        incomplete = await self._find_incomplete_versions(versions)
+        complete = set(versions) - incomplete
+        await _recover_all(self._recover_pack, await self._select_missing_packs(incomplete))
+        # A copied pack may have other versions than its listing, and than the one that it replaced.
+        await _recover_all(
+            self._recover_version, filterfalse(complete.__contains__, list_unpacked_versions())
+        )
+        await asyncio.to_thread(disk.delete_outdated_losses)
+        self._recovered_version_count = indices.stop
 
-        async def verify_pack(name: Digest) -> None:
-            if await asyncio.to_thread(packs.is_damaged, name):
-                damaged_names.append(name)
-            else:
-                self._verified_packs.add(name)
+    async def _verify_pack(self, name: Digest) -> None:
+        if not await asyncio.to_thread(self._store.disk.packs.is_damaged, name):
+            self._verified_packs.add(name)
 
-        unverified_names = set(names) - self._verified_packs
-        await _recover_all(verify_pack, (n for n in unverified_names if (packs.path / n).exists()))
-        return damaged_names
+    async def _select_missing_packs(self, incomplete_versions: set[int]) -> list[Digest]:
+        """Return the peers' packs that replace a damaged one, or have enough of the versions."""
+        chain, damaged_names = self._chain, self._store.disk.packs.damaged_names
+        first_recent_version = chain.versions[-packing.UNPACKED_VERSION_COUNT :][0]
+        missing, names = {each for each in incomplete_versions if each < first_recent_version}, []
+        if missing or (damaged_names and not self._recovered_version_count):
+            packs = locate_packs(chain, await self._store.fetch_pack_ranges())
+            for name in sorted(packs, key=lambda name: (-packs[name].stop, packs[name].start)):
+                versions = chain.versions[packs[name]]
+                share = len(missing.intersection(versions)) / len(versions)
+                if name in damaged_names or share >= _MIN_MISSING_SHARE:
+                    missing.difference_update(versions)
+                    names.append(name)
+        return names
 
     async def _recover_pack(self, name: Digest) -> None:
         # The peers that answer may have these versions as single files only.

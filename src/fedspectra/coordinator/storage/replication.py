@@ -11,10 +11,11 @@ from fedspectra.coordinator.storage.disk import DiskStore, is_intact_segment
 from fedspectra.coordinator.storage.peers import BlobNotFoundError as BlobNotFoundError
 from fedspectra.coordinator.storage.peers import PeerFiles
 from fedspectra.protocol.base import Buffer, Digest, compute_digest
-from fedspectra.protocol.errors import StorageError
-from fedspectra.protocol.pack_format import is_intact_pack
+from fedspectra.protocol.errors import StorageError, UnavailableError
+from fedspectra.protocol.pack_format import VersionRange, is_intact_pack
 from fedspectra.protocol.wire import VersionHeader, decode_message
 
+PACK_LIST_PATH = "/peer/packs"
 _MAX_HEADER_COUNT = 1000
 _TYPICAL_BLOB_BYTES = 2 << 20
 _CONCURRENT_SEGMENT_RECOVERIES = 6
@@ -100,6 +101,13 @@ class ReplicatedStore:
             write_copy=None,
         )
         return content.split(b"\n")
+
+    async def fetch_pack_ranges(self) -> dict[Digest, VersionRange]:
+        """Return the packs of the first peer that lists any, or none. Release 0.4 lists none."""
+        with contextlib.suppress(BlobNotFoundError, UnavailableError):
+            content = await self.peers.fetch_file(PACK_LIST_PATH, _TYPICAL_BLOB_BYTES, bool)
+            return decode_message(content, dict[Digest, VersionRange])
+        return {}
 
     async def recover_pack(self, name: Digest) -> None:
         """Copy the pack `name` from a peer to this replica."""

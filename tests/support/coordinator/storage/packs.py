@@ -21,6 +21,10 @@ def use_small_packs(monkeypatch):
     monkeypatch.setattr(recovery, "_RECOVERY_INTERVAL", 0.05)
 
 
+def disable_packing(monkeypatch):
+    monkeypatch.setattr(packing, "list_unpacked_indices", lambda *_: [])
+
+
 @pytest.fixture
 async def cluster(tmp_path):
     async with run_cluster(tmp_path, {"a": 1}, replica_count=3) as cluster:
