@@ -124,7 +124,7 @@ def restore_cluster(
     )
     for loss in restored.losses:
         print(f"{'Would lose' if dry_run else 'Lost'}: {loss}.")
-    if restored.losses and not discard_later_data:
+    if any(loss.startswith("version") for loss in restored.losses) and not discard_later_data:
         print(
             "A replica that knows of these versions stays out. To keep them, pass its data "
             "directory as --source. If no replica has their files, pass --discard-later-data."

@@ -1,7 +1,7 @@
 """The certificates that the replicas and banks use, shared between the replicas through etcd.
 
-No promise depends on these records. A restore drops them, and each party's next start or download
-writes its record again.
+A restore keeps each bank's latest certificate. Each party's next start or download writes the
+other records again.
 """
 
 import asyncio
@@ -15,7 +15,7 @@ from cryptography.x509 import load_pem_x509_certificate
 
 from fedspectra.coordinator.audit import read_audit_log
 from fedspectra.coordinator.etcd.gateway import EtcdError, EtcdGateway
-from fedspectra.coordinator.etcd.operations import Get, Put
+from fedspectra.coordinator.etcd.operations import Get, Put, create_unchanged_condition
 from fedspectra.coordinator.storage.request_size import split_by_size
 from fedspectra.pki import layout
 from fedspectra.pki.authority import CERTIFICATE_LIFETIME, encode_certificate, read_certificate
@@ -100,26 +100,33 @@ class CertificateRegistry:
             self._revision = result.revision
 
 
-async def read_bank_certificates(
-    gateway: EtcdGateway, key_digest: Digest = ""
-) -> dict[Digest, bytes]:
-    """Return the stored PEM certificate of the bank key `key_digest`, by default of every key."""
-    items = (await gateway.read_range(_LATEST_PREFIX + key_digest, prefix=not key_digest)).items
-    return {item.key.removeprefix(_LATEST_PREFIX): item.value for item in items}
+async def read_bank_certificates(gateway: EtcdGateway, revision: int = 0) -> dict[Digest, str]:
+    """Return the PEM certificate of every bank key at `revision` (0: the member's latest)."""
+    items = (await gateway.read_range(_LATEST_PREFIX, True, revision, serializable=True)).items
+    return {item.key.removeprefix(_LATEST_PREFIX): item.value.decode() for item in items}
+
+
+def create_certificate_write(key_digest: Digest, certificate: bytes) -> Put:
+    """Return the write that stores a PEM `certificate`, for `read_bank_certificates`."""
+    return Put(_LATEST_PREFIX + key_digest, certificate)
 
 
 async def store_bank_certificates(gateway: EtcdGateway, identities: Iterable[Identity]) -> None:
-    """Store the certificates of `identities`, for `read_bank_certificates`."""
     contents = {each.key_digest: each.certificate for each in identities}
-    await gateway.transact(success=[Put(_LATEST_PREFIX + k, v) for k, v in contents.items()])
+    await gateway.transact(success=[create_certificate_write(*each) for each in contents.items()])
 
 
 async def find_latest_certificate(gateway: EtcdGateway, bank: Identity) -> bytes:
     """Return the PEM certificate of the key of `bank` that expires last, and keep that stored."""
-    stored = (await read_bank_certificates(gateway, bank.key_digest)).get(bank.key_digest)
+    write = create_certificate_write(bank.key_digest, bank.certificate)
+    result = await gateway.read_range(write.key)
+    stored = result.items[0].value if result.items else None
     if stored and get_identity(load_pem_x509_certificate(stored)).expires_at >= bank.expires_at:
         return stored
-    await store_bank_certificates(gateway, [bank])
+    # A renewal may have been stored since the read.
+    await gateway.transact(
+        [create_unchanged_condition(write.key, stored, result.revision)], [write]
+    )
     return bank.certificate
 
 

@@ -11,15 +11,17 @@ import logging
 from collections.abc import Awaitable, Callable, Sequence
 from typing import NamedTuple
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from fedspectra.coordinator import audit
+from fedspectra.coordinator.bank_directives import DirectiveStore
 from fedspectra.coordinator.concurrency import Signal
 from fedspectra.coordinator.config import ReplicaConfig
 from fedspectra.coordinator.etcd.gateway import EtcdError
 from fedspectra.coordinator.etcd.member import EtcdMember
 from fedspectra.coordinator.revocations import read_notification_cursors, read_operator_state
-from fedspectra.coordinator.rounds.records import Head
+from fedspectra.coordinator.rounds.records import HEAD_FORMAT_VERSION, Head
 from fedspectra.coordinator.storage.checkpoint import (
     MAX_POINT_COUNT,
     Checkpoint,
@@ -49,7 +51,7 @@ class CheckpointPosition(NamedTuple):
 
     version: int
     change_count: int = 0
-    """The number of audit records plus that of applied operations."""
+    """The number of audit records, applied operations and writes of directives."""
 
 
 class CheckpointKeeper:
@@ -61,6 +63,7 @@ class CheckpointKeeper:
         member: EtcdMember,
         metadata: MetadataStore,
         store: ReplicatedStore,
+        directives: DirectiveStore,
         get_recovered_version: Callable[[], int],
         record_revocations: Callable[[Sequence[AuditRecord]], Awaitable[None]],
     ) -> None:
@@ -71,6 +74,7 @@ class CheckpointKeeper:
         self._member = member
         self._metadata = metadata
         self._store = store
+        self._directives = directives
         self._get_recovered_version = get_recovered_version
         self._record_revocations = record_revocations
         self._saved: Checkpoint | None = None
@@ -139,6 +143,12 @@ class CheckpointKeeper:
 
     async def read_state(self) -> tuple[Head, OperatorState]:
         """Return the head and the operator state at one verified revision, the view's or later."""
+        head, state = await self._read_whole_state()
+        if head.format_version < HEAD_FORMAT_VERSION:
+            state = replace(state, certificates=UNSET, directives=UNSET)
+        return head, state
+
+    async def _read_whole_state(self) -> tuple[Head, OperatorState]:
         gateway, view = self._member.gateway, self._metadata.view.state
         if self._operator_state:
             state, revision = self._operator_state
@@ -146,7 +156,8 @@ class CheckpointKeeper:
                 gateway, revision
             ):
                 cursors = await read_notification_cursors(gateway)
-                return view.head, replace(state, notification_cursors=cursors)
+                records = await self._directives.read_records()
+                return view.head, replace(state, notification_cursors=cursors, directives=records)
         state, revision = await read_operator_state(gateway)
         head = await read_head(gateway, revision)
         await self._metadata.write_barrier()
@@ -291,4 +302,5 @@ class CheckpointKeeper:
 
 
 def _count_changes(state: OperatorState) -> int:
-    return len(state.audit_log) + len(state.operation_ids)
+    write_count = sum(each.change_count for each in (state.directives or {}).values())
+    return len(state.audit_log) + len(state.operation_ids) + write_count

@@ -8,6 +8,7 @@ from collections.abc import Awaitable, Callable
 from functools import partial
 
 from fedspectra.coordinator import audit, genesis
+from fedspectra.coordinator.bank_directives import DirectiveStore
 from fedspectra.coordinator.certificates import CertificateRegistry
 from fedspectra.coordinator.change_follower import ChangeFollower
 from fedspectra.coordinator.checkpoints import CheckpointKeeper
@@ -100,13 +101,19 @@ class Replica:
         self.acceptor = Acceptor(self.metadata, self.store, self.chain, self.load)
         self.driver = RoundDriver(config.name, self.metadata, self.store, self.chain, self.health)
         self.incidents = IncidentLog(config.data_directory / "incidents", self.chain, self.store)
-        self._recovery = Recovery(self.store, self.metadata, self.chain, self.health)
+        self.directives = DirectiveStore(
+            config.data_directory, self.member.gateway, self.metadata, self.store
+        )
+        self._recovery = Recovery(
+            self.store, self.metadata, self.chain, self.health, self.directives
+        )
         self._revocations = RevocationMirror(config, self.member.gateway, self.metadata)
         self.checkpoints = CheckpointKeeper(
             config,
             self.member,
             self.metadata,
             self.store,
+            self.directives,
             self._recovery.get_recovered_version,
             self._revocations.record_in_kit,
         )

@@ -13,6 +13,8 @@ from pathlib import Path
 import msgspec
 
 from fedspectra.coordinator import audit
+from fedspectra.coordinator.bank_directives import read_directives_records
+from fedspectra.coordinator.certificates import read_bank_certificates
 from fedspectra.coordinator.config import ReplicaConfig
 from fedspectra.coordinator.enrollment import describe_change, find_revoked_keys
 from fedspectra.coordinator.etcd.gateway import EtcdGateway
@@ -87,6 +89,8 @@ async def read_operator_state(gateway: EtcdGateway) -> tuple[OperatorState, int]
         audit_log=log.records,
         operation_ids=log.operation_ids,
         notification_cursors=await read_notification_cursors(gateway, log.revision),
+        certificates=await read_bank_certificates(gateway, log.revision),
+        directives=await read_directives_records(gateway, log.revision),
     )
     return state, log.revision
 

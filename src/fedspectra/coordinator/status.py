@@ -91,6 +91,8 @@ def describe_round(
         if state.quorum_client_count >= contributor_count:
             needed = "1 of the 2 trained updates"
         awaited = name_clients(missing) or "another bank with labels"
+        if state.reader_count > len(counts):
+            awaited += ". Suspended banks also get each version, so `resume` one with labels"
         reason = f"The round has {needed} that it needs. Waiting for {awaited}."
     elif phase == "quorum":
         reason = (

@@ -12,7 +12,11 @@ import msgspec
 
 from fedspectra.operator.client import OperatorClient
 from fedspectra.pki.authority import read_authority_digest
-from fedspectra.protocol.base import Digest, compute_digest
+from fedspectra.protocol.bank_records import (
+    locate_directives,
+    read_directives,
+)
+from fedspectra.protocol.base import ClientId, Digest, compute_digest
 from fedspectra.protocol.configuration import CONFIGURATION_FILE
 from fedspectra.protocol.errors import InputError, StorageError, VerificationError
 from fedspectra.protocol.operator import (
@@ -36,7 +40,7 @@ class BackupResult(NamedTuple):
 
     backup: Backup
     missing_names: list[str]
-    """The blobs of old versions and the private files that neither it nor any replica has."""
+    """The blobs of old versions and the banks' directives that neither it nor any replica has."""
 
 
 async def write_backup(operator: OperatorClient, directory: Path) -> BackupResult:
@@ -64,7 +68,8 @@ async def write_backup(operator: OperatorClient, directory: Path) -> BackupResul
             create_directory(directory / name)
         packs = await asyncio.to_thread(PackDirectory, directory / BACKUP_PACK_DIRECTORY)
         blob_directory = directory / BACKUP_BLOB_DIRECTORY
-        missing_names = await _copy_versions(operator, backup, blob_directory, packs)
+        missing_names = await _copy_directives(operator, backup, directory)
+        missing_names += await _copy_versions(operator, backup, blob_directory, packs)
         if (signed := operator.configuration.signed).signature:
             write_atomically(directory / CONFIGURATION_FILE, msgspec.json.encode(signed))
         if previous and previous != backup:
@@ -72,6 +77,8 @@ async def write_backup(operator: OperatorClient, directory: Path) -> BackupResul
             write_atomically(directory / PREVIOUS_BACKUP_FILE, content)
         write_atomically(directory / BACKUP_FILE, msgspec.json.encode(backup))
         await asyncio.to_thread(_delete_packed_blobs, blob_directory, packs)
+        if previous and previous != backup:
+            await asyncio.to_thread(_delete_old_directives, directory, backup, previous)
     return BackupResult(backup, missing_names)
 
 
@@ -120,6 +127,34 @@ async def _describe_loss(operator: OperatorClient, previous: Backup, backup: Bac
     records = set(backup.audit_log)
     lost_records = (each for each in previous.audit_log if each not in records)
     return next((f"the audit record '{each.action} {each.subject}'" for each in lost_records), None)
+
+
+async def _copy_directives(operator: OperatorClient, backup: Backup, directory: Path) -> list[str]:
+    """Copy each bank's directives. Return the paths of those that every replica has lost."""
+
+    async def copy_file(bank: ClientId, path: Path) -> None:
+        if await asyncio.to_thread(read_directives, path) is None:
+            content = await operator.get_directives(bank, path.name)
+            create_directory(path.parent, 0o700)
+            await asyncio.to_thread(write_atomically, path, content)
+
+    return [
+        str(path.relative_to(directory))
+        for bank, record in (backup.directives or {}).items()
+        for path in [locate_directives(directory, bank, record.digest)]
+        if not (await _copy_if_stored(copy_file(bank, path)) or backup.enrollments[bank].revoked)
+    ]
+
+
+def _delete_old_directives(directory: Path, backup: Backup, previous: Backup) -> None:
+    """Delete the files that neither backup names, of each bank whose latest file is intact."""
+    for bank, record in (backup.directives or {}).items():
+        latest_path = locate_directives(directory, bank, record.digest)
+        kept_names = {record.digest, (previous.directives or {}).get(bank, record).digest}
+        if read_directives(latest_path) is not None:
+            for path in latest_path.parent.glob("[0-9a-f]" * len(record.digest)):
+                if path.name not in kept_names:
+                    path.unlink()
 
 
 async def _copy_versions(

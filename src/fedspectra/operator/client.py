@@ -12,6 +12,7 @@ from urllib.parse import quote
 import msgspec
 
 from fedspectra.pki.authority import Authority
+from fedspectra.protocol.bank_records import DIRECTIVES_PATH
 from fedspectra.protocol.base import ClientId, Digest, compute_digest
 from fedspectra.protocol.configuration import ChangeProgress, Configuration, SignedConfiguration
 from fedspectra.protocol.errors import InputError, VerificationError
@@ -121,10 +122,7 @@ class OperatorClient:
 
     async def get_blob(self, digest: Digest) -> bytes:
         """Return the blob with `digest`, after checking its content."""
-        content = await self._request_bytes(f"/v1/blobs/{digest}")
-        if compute_digest(content) != digest:
-            raise VerificationError(f"blob {digest} arrived with digest {compute_digest(content)}")
-        return content
+        return _check_digest(digest, await self._request_bytes(f"/v1/blobs/{digest}"))
 
     async def get_ancestors(self, digest: Digest) -> dict[Digest, bytes]:
         """Return, by digest, the header `digest` and some of its ancestors, or none of them."""
@@ -143,6 +141,12 @@ class OperatorClient:
             if error.code != "not_found":
                 raise
             return None
+
+    async def get_directives(self, bank: ClientId, digest: Digest) -> bytes:
+        """Return the encrypted directives `digest` of `bank`, after checking their content."""
+        return _check_digest(
+            digest, await self._request_bytes(f"{DIRECTIVES_PATH}/{bank}/{digest}")
+        )
 
     async def get_enrollments(self) -> dict[ClientId, Enrollment]:
         """Return the enrollment of every bank, revoked ones included."""
@@ -406,3 +410,9 @@ def _replace_fields(current: Enrollment, **fields: object) -> Enrollment | None:
     if msgspec.structs.replace(current, **fields) == current and current.account_count:
         return None
     return msgspec.structs.replace(current, **fields, change_count=current.change_count + 1)
+
+
+def _check_digest(digest: Digest, content: bytes) -> bytes:
+    if compute_digest(content) != digest:
+        raise VerificationError(f"blob {digest} arrived with digest {compute_digest(content)}")
+    return content

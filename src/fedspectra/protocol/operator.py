@@ -5,6 +5,7 @@ from typing import Annotated, Final, Literal, TypeVar
 
 import msgspec
 
+from fedspectra.protocol.bank_records import DirectivesRecord
 from fedspectra.protocol.base import ClientId, Digest, Message, compute_digest
 from fedspectra.protocol.configuration import SignedConfiguration
 from fedspectra.protocol.errors import InputError
@@ -16,7 +17,7 @@ BACKUP_FILE = "backup.json"
 PREVIOUS_BACKUP_FILE = "backup-previous.json"
 BACKUP_BLOB_DIRECTORY = "blobs"
 BACKUP_PACK_DIRECTORY = "packs"
-BACKUP_FORMAT_VERSION: Final = 3
+BACKUP_FORMAT_VERSION: Final = 4
 MAX_BATCH_LENGTH = 500
 """Banks per request of the operator, which is one etcd transaction."""
 BACKUP_PATH = "/v1/backup"
@@ -126,7 +127,10 @@ class RestorePoint(Message, frozen=True, kw_only=True):
 
 
 class OperatorState(Message, frozen=True, kw_only=True):
-    """The state that belongs to no version, at one etcd revision."""
+    """All confirmed state that belongs to no version, at one etcd revision.
+
+    Checkpoints, backups and restores have exactly this, and a ready replica has its files.
+    """
 
     enrollments: dict[ClientId, Enrollment]
     audit_log: tuple[AuditRecord, ...]
@@ -134,6 +138,10 @@ class OperatorState(Message, frozen=True, kw_only=True):
     """The requests that have been applied."""
     notification_cursors: dict[str, bytes] = msgspec.field(default_factory=dict)
     """How far the webhook has confirmed the incidents, by the suffix of the etcd key."""
+    certificates: dict[Digest, str] | msgspec.UnsetType = msgspec.UNSET
+    """The latest PEM certificate of each bank's key."""
+    directives: dict[ClientId, DirectivesRecord] | msgspec.UnsetType = msgspec.UNSET
+    """Both are unset while a replica of release 0.4 may read the state."""
 
 
 Part = TypeVar("Part", RestorePoint, OperatorState)
@@ -143,18 +151,20 @@ class Backup(RestorePoint, frozen=True, kw_only=True):
     """The state to restore. The chain of headers names every other blob.
 
     It has the fields of `OperatorState` too. Format 2, of releases 0.1 and 0.2, lacks all optional
-    fields.
+    fields. Format 3 lacks `certificates` and `directives`.
     """
 
-    format_version: Literal[2, 3] = BACKUP_FORMAT_VERSION
+    format_version: Literal[2, 3, 4] = BACKUP_FORMAT_VERSION
     authority_digest: Digest
     """Key digest of the consortium's authority."""
     enrollments: dict[ClientId, Enrollment]
     audit_log: tuple[AuditRecord, ...]
     operation_ids: tuple[OperationId, ...] = ()
     notification_cursors: dict[str, bytes] = msgspec.field(default_factory=dict)
+    certificates: dict[Digest, str] | msgspec.UnsetType = msgspec.UNSET
+    directives: dict[ClientId, DirectivesRecord] | msgspec.UnsetType = msgspec.UNSET
     checksum: Digest | None = None
-    """The result of `compute_checksum`. Format 3 requires it."""
+    """The result of `compute_checksum`. It is required from format 3 on."""
 
     def compute_checksum(self) -> Digest:
         """Return the digest of the compact JSON of this backup with a null `checksum`."""

@@ -1,10 +1,14 @@
-"""A bank's directives are files on a majority of the replicas, and etcd has only their digest."""
+"""A bank's directives are files on every replica, and etcd has only their digest."""
 
 import shutil
 
+import pytest
+
+from fedspectra.coordinator.storage import recovery
 from fedspectra.coordinator.storage.directives import KEPT_FILE_COUNT
 from fedspectra.protocol.bank_records import DIRECTIVES_PATH, MAX_DIRECTIVES_BYTES
 from tests.support.coordinator.cluster import run_cluster
+from tests.support.coordinator.restore.steps import back_up, restore_cluster, stop_cluster
 
 
 async def read_directives(cluster, index, bank="a"):
@@ -13,7 +17,10 @@ async def read_directives(cluster, index, bank="a"):
     return response.body
 
 
-async def test_latest_directives_outlast_their_first_replica_and_stay_out_of_etcd(tmp_path):
+async def test_latest_directives_outlast_their_first_replica_and_stay_out_of_etcd(
+    tmp_path, monkeypatch
+):
+    monkeypatch.setattr(recovery, "_RECOVERY_INTERVAL", 3600)
     async with run_cluster(tmp_path, {"a": 1, "b": 1}, 3) as cluster:
         await cluster.stop_replicas(2)
         await cluster.get_status()
@@ -35,4 +42,46 @@ async def test_latest_directives_outlast_their_first_replica_and_stay_out_of_etc
 
         for index in (1, 2):
             shutil.rmtree(cluster.get_data_directory(index) / "directives")
-        assert await read_directives(cluster, 0) == b""
+        response = await cluster.request_replica(0, "a", "GET", DIRECTIVES_PATH)
+        assert (response.body, response.headers["Fedspectra-Lost"]) == (b"", "true")
+
+
+async def test_directives_outlast_the_replacement_of_every_disk(tmp_path, monkeypatch):
+    monkeypatch.setattr(recovery, "_RECOVERY_INTERVAL", 3600)
+    async with run_cluster(tmp_path, {"a": 1}, 3) as cluster:
+        await cluster.request("a", "POST", DIRECTIVES_PATH, b"erasures")
+        for index in range(3):
+            await cluster.stop_replicas(index)
+            shutil.rmtree(directory := cluster.get_data_directory(index))
+            await cluster.start_replicas(index)
+            assert [path.read_bytes() for path in directory.glob("directives/a/*")] == [b"erasures"]
+
+
+async def test_unconfirmed_writes_do_not_delete_the_confirmed_directives(tmp_path, monkeypatch):
+    async def skip_record(*_):
+        pass
+
+    async with run_cluster(tmp_path, {"a": 1}) as cluster:
+        await cluster.request("a", "POST", DIRECTIVES_PATH, b"confirmed")
+        monkeypatch.setattr(cluster.replicas[0].metadata, "record_files", skip_record)
+        for number in range(KEPT_FILE_COUNT + 1):
+            response = await cluster.request_replica(
+                0, "a", "POST", DIRECTIVES_PATH, b"%d" % number
+            )
+            assert response.status == 503
+        assert await read_directives(cluster, 0) == b"confirmed"
+
+
+@pytest.mark.parametrize("has_backup", [False, True])
+async def test_restore_names_the_bank_whose_latest_directives_are_lost(tmp_path, has_backup):
+    async with run_cluster(tmp_path, {"a": 1}) as cluster:
+        await cluster.request("a", "POST", DIRECTIVES_PATH, b"earlier")
+        await back_up(cluster)
+        await cluster.request("a", "POST", DIRECTIVES_PATH, b"later")
+        await stop_cluster(cluster)
+        shutil.rmtree(cluster.get_data_directory(0) / "directives")
+
+        result = await restore_cluster(cluster, 100, "backup" if has_backup else None)
+
+        assert ["erasures and pin of a" in each for each in result.losses] == [True]
+        assert await read_directives(cluster, 0) == (b"earlier" if has_backup else b"")

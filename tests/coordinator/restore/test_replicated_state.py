@@ -6,9 +6,11 @@ import msgspec
 import pytest
 
 from fedspectra.coordinator.audit import record_operation
+from fedspectra.coordinator.certificates import read_bank_certificates
 from fedspectra.coordinator.etcd.operations import Put
 from fedspectra.coordinator.restore import restore_replica
 from fedspectra.operator.verification import verify_replica
+from fedspectra.protocol.bank_records import CERTIFICATE_PATH, DIRECTIVES_PATH
 from fedspectra.protocol.operator import AuditRecord, PolicyChange
 from tests.support.coordinator.cluster import run_cluster
 from tests.support.coordinator.reconciliation import create_network, run_steps
@@ -55,6 +57,8 @@ async def read_state(cluster):
             "audit log": [e for e in await operator.get_audit_log() if e.action != "restore"],
             "incidents": await operator.get_incidents(),
             "webhook cursor": [item.value for item in (await gateway.read_range(CURSOR_KEY)).items],
+            "directives": (await cluster.request("b00", "GET", DIRECTIVES_PATH)).body,
+            "certificates": await read_bank_certificates(gateway),
             "configuration": replica.config.configuration.signed,
         }
 
@@ -64,6 +68,8 @@ async def test_restore_keeps_all_replicated_state(tmp_path, kind):
     network, manifests = create_network(), []
     async with run_cluster(tmp_path, dict.fromkeys(network.ids, 100), replica_count=3) as cluster:
         async with open_operator(cluster) as operator:
+            await cluster.request("b00", "GET", CERTIFICATE_PATH)
+            await cluster.request("b00", "POST", DIRECTIVES_PATH, b"erasures")
             await operator.accept_baseline("b00")
             await run_steps(cluster, network, manifests, 14)
             [incident] = await operator.get_incidents()
@@ -76,6 +82,7 @@ async def test_restore_keeps_all_replicated_state(tmp_path, kind):
         await cluster.replicas[0].member.gateway.transact(success=[Put(CURSOR_KEY, b"7")])
         expected = await read_state(cluster)
         assert expected["applied acceptances"] == {"b00": 1}
+        assert expected["directives"] and expected["certificates"]
 
         await restore_by_kind(cluster, kind)
 

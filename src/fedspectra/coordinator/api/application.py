@@ -59,7 +59,7 @@ _ROUTES: list[Route] = [
 ]
 _CHECKPOINTED_HANDLERS = {
     route.handler for route in (*operator.ROUTES, *incidents.ROUTES) if route.method != "GET"
-}
+} | {bank_records.post_directives}
 """These changes are acknowledged only once a majority has them in its checkpoints. A configuration
 needs none, because the operator has signed it, and passes it on to a restored cluster."""
 

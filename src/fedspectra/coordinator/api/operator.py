@@ -32,6 +32,7 @@ from fedspectra.protocol.errors import InputError
 from fedspectra.protocol.kit import Enrollment, validate_name
 from fedspectra.protocol.limits import MAX_MODEL_BYTES
 from fedspectra.protocol.operator import (
+    BACKUP_FORMAT_VERSION,
     BACKUP_PATH,
     AuditAction,
     AuditRecord,
@@ -162,7 +163,7 @@ async def get_bank_certificates(context: ApiContext, request: Request) -> Respon
     stored = await read_bank_certificates(replica.member.gateway)
     return create_json_response(
         {
-            name: stored[each.key_digest].decode()
+            name: stored[each.key_digest]
             for name, each in replica.state.enrollments.items()
             if each.key_digest in stored and not each.revoked
         }
@@ -217,6 +218,7 @@ async def get_backup(context: ApiContext, request: Request) -> Response:
     head, state = await replica.checkpoints.read_state()
     point = create_restore_point(head)
     backup = Backup(
+        format_version=3 if state.directives is msgspec.UNSET else BACKUP_FORMAT_VERSION,
         authority_digest=read_authority_digest(replica.config.kit_directory),
         **msgspec.structs.asdict(state),
         **msgspec.structs.asdict(point),

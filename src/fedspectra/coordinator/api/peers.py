@@ -204,12 +204,14 @@ async def access_disk(
         raise StorageError(f"the disk of {name} did not answer within {timeout:.0f} s") from None
 
 
-def create_file_response(context: ApiContext, request: Request, content: bytes | None) -> Response:
-    """Return `content` to a peer, or 404 if it is None."""
+def create_file_response(
+    context: ApiContext, request: Request, content: bytes | None, loss_name: str | None = None
+) -> Response:
+    """Return `content` to a peer, or 404 if it is None. `loss_name` defaults to the path's name."""
     if content is not None:
         return Response([content])
     message = f"this replica has no intact copy of {request.path}"
     response = create_error_response(RejectedError("not_found", message))
-    if request.path_parameters.get("name") in context.replica.store.disk.lost_names:
+    if (loss_name or request.path_parameters.get("name")) in context.replica.store.disk.lost_names:
         response.headers[LOST_HEADER] = "true"
     return response

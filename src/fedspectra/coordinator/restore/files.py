@@ -9,7 +9,8 @@ from pathlib import Path
 import msgspec
 
 from fedspectra.coordinator.storage.disk import DIGEST_PATTERN, read_file
-from fedspectra.protocol.base import Digest, compute_digest
+from fedspectra.protocol.bank_records import locate_directives
+from fedspectra.protocol.base import ClientId, Digest, compute_digest
 from fedspectra.protocol.errors import StorageError
 from fedspectra.protocol.operator import BACKUP_BLOB_DIRECTORY
 from fedspectra.protocol.packs import PackDirectory
@@ -43,12 +44,11 @@ class StoredFiles:
         for packs in self._packs.values():
             if (content := packs.read_blob(digest)) is not None:
                 return content
+        return self._read_first_copy(lambda directory: directory / BACKUP_BLOB_DIRECTORY / digest)
 
-        def read_copy(directory: Path) -> bytes | None:
-            content = read_file(directory / BACKUP_BLOB_DIRECTORY / digest)
-            return content if content is not None and compute_digest(content) == digest else None
-
-        return self._read_first_copy(read_copy)
+    def read_directives(self, bank: ClientId, digest: Digest) -> bytes | None:
+        """Return the directives `digest` of `bank`, or None if no directory has them intact."""
+        return self._read_first_copy(lambda directory: locate_directives(directory, bank, digest))
 
     def read_pack(self, name: Digest) -> bytes | None:
         """Return the pack that ends with the header `name`, if a directory has it intact."""
@@ -106,11 +106,12 @@ class StoredFiles:
         digest = head.resolve_ancestor(header.parent_header_digest)
         return self._new_bridges.get(digest, digest) if digest else None
 
-    def _read_first_copy(self, read_copy: Callable[[Path], bytes | None]) -> bytes | None:
+    def _read_first_copy(self, locate_file: Callable[[Path], Path]) -> bytes | None:
         read_error = None
         for directory in self._directories:
             try:
-                if (content := read_copy(directory)) is not None:
+                content = read_file(path := locate_file(directory))
+                if content is not None and compute_digest(content) == path.name:
                     return content
             except StorageError as error:
                 read_error = error

@@ -11,12 +11,12 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from fedspectra.coordinator.enrollment import find_revoked_keys
+from fedspectra.coordinator.restore.enrollments import merge_enrollments
 from fedspectra.coordinator.restore.files import StoredFiles
 from fedspectra.coordinator.restore.history import parse_audit_version
 from fedspectra.coordinator.revocations import apply_revocations, select_missing_revocations
 from fedspectra.coordinator.storage.checkpoint import Amendment
 from fedspectra.protocol.base import ClientId
-from fedspectra.protocol.kit import Enrollment
 from fedspectra.protocol.manifest import Manifest
 from fedspectra.protocol.operator import AuditRecord, OperatorState, RestorePoint
 from fedspectra.protocol.policy import Policy
@@ -29,24 +29,20 @@ _HISTORY_ACTIONS = ("set-policy", "rollback", "accept-baseline")
 def merge_operator_states(
     states: Sequence[OperatorState], revocations: Sequence[AuditRecord] = ()
 ) -> OperatorState:
-    """Return every audit record of `states`, each bank's latest enrollment, and all revocations.
+    """Return every audit record of `states`, their merged enrollments, and all revocations.
 
     `revocations` has the records of those that are stored outside `states`.
     A notification cursor comes from the first state that has it. An old one only repeats events.
     """
-    enrollments: dict[ClientId, Enrollment] = {}
     audit_log: list[AuditRecord] = []
     for state in sorted(states, key=lambda state: len(state.audit_log), reverse=True):
         audit_log = _merge_audit_logs(audit_log, state.audit_log)
-        for client_id, enrollment in state.enrollments.items():
-            if enrollment.change_count > enrollments.setdefault(client_id, enrollment).change_count:
-                enrollments[client_id] = enrollment
     audit_log += select_missing_revocations(revocations, audit_log)
     audit_log += _list_cancelled_revocations(states, audit_log)
     counts = _count_acceptances(states, audit_log)
     enrollments = {
         client_id: replace(enrollment, baseline_acceptance_count=counts[client_id])
-        for client_id, enrollment in enrollments.items()
+        for client_id, enrollment in merge_enrollments(states).items()
     }
     revoked_keys = find_revoked_keys(audit_log)
     return OperatorState(

@@ -4,7 +4,10 @@ import bisect
 from collections.abc import Container, Mapping, Sequence
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from fedspectra.coordinator.etcd.status import RestoreSummary
+from fedspectra.coordinator.restore.bank_records import merge_certificates, merge_directives
 from fedspectra.coordinator.restore.files import StoredFiles
 from fedspectra.coordinator.restore.history import (
     add_scanned_points,
@@ -30,7 +33,7 @@ MAX_BRIDGE_COUNT = 16
 
 
 class Loss(NamedTuple):
-    """Versions that a source names, and the restored history lacks."""
+    """Versions or files that a source names, and the restored history lacks."""
 
     description: str
     needs_consent: bool
@@ -91,6 +94,8 @@ def plan_restore(
         for each in source.checkpoints
     ]
     state = merge_operator_states(states, revocations)
+    directives, incomplete_banks = merge_directives(states, files)
+    state = replace(state, certificates=merge_certificates(states), directives=directives)
     point = _add_pending_revocations(point, files, checkpoints, state)
     restores = [each.restore for each in checkpoints if each.restore]
     policies = dict(each.policy_change for each in restores if each.policy_change)
@@ -100,6 +105,10 @@ def plan_restore(
         Loss(f"{_describe_versions(gap[0], gap[-1])}, because headers are missing or damaged", True)
         for gap in gaps
     ]
+    losses += (
+        Loss(f"the latest erasures and pin of {bank}, until its client stores them again", False)
+        for bank in incomplete_banks
+    )
     ranges = list(list_version_ranges(files, point).items())
     for source, points in histories:
         lost_points = [each for each in points if each.header_digest not in chain]

@@ -28,9 +28,11 @@ from fedspectra.coordinator.storage.checkpoint import (
     UnpublishedRestore,
     save_checkpoint,
 )
+from fedspectra.coordinator.storage.directives import write_directives
 from fedspectra.coordinator.storage.disk import DiskStore
 from fedspectra.coordinator.storage.proofs import read_proofs
 from fedspectra.pki.authority import read_authority_digest
+from fedspectra.protocol.bank_records import locate_directives
 from fedspectra.protocol.base import Digest
 from fedspectra.protocol.errors import ConfigurationError, InputError, StorageError
 from fedspectra.protocol.operator import AuditRecord, RestorePoint
@@ -104,6 +106,10 @@ async def restore_replica(
             return result
         disk = DiskStore(config.data_directory)
         _copy_versions(plan.point, files.add_bridges(plan.bridges), disk)
+        for bank, record in (plan.state.directives or {}).items():
+            if (content := files.read_directives(bank, record.digest)) is not None:
+                path = locate_directives(config.data_directory, bank, record.digest)
+                write_directives(path, [content], None)
         config.configuration.write_file()
         change_digests = plan.summary.change_digests | {compute_change_digest(audit_record)}
         summary = plan.summary._replace(change_digests=change_digests, version_floor=version_floor)

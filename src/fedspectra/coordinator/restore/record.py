@@ -5,6 +5,8 @@ import asyncio
 import msgspec
 
 from fedspectra.coordinator.audit import create_audit_entry
+from fedspectra.coordinator.bank_directives import create_record_write
+from fedspectra.coordinator.certificates import create_certificate_write
 from fedspectra.coordinator.config import Genesis, ReplicaConfig, read_genesis
 from fedspectra.coordinator.etcd.gateway import EtcdGateway
 from fedspectra.coordinator.etcd.operations import Put, create_existence_condition
@@ -60,12 +62,16 @@ def list_restore_transactions(restore: UnpublishedRestore, state: OperatorState)
         for index, group in enumerate(split_by_size(state.enrollments.items()))
     )
     markers = [create_audit_entry(operation_id, []) for operation_id in state.operation_ids]
+    bank_writes = [
+        *(create_certificate_write(k, v.encode()) for k, v in (state.certificates or {}).items()),
+        *(create_record_write(*each) for each in (state.directives or {}).items()),
+    ]
     point = restore.point
     record = RestoreRecord(
         point.header_digest, restore.version_floor, {}, point, restore.amendments, restore.bridges
     )
     last_write = Put(_RESTORE_KEY, msgspec.json.encode(record))
-    return [*([write] for write in writes), *split_by_size(markers), [last_write]]
+    return [*([write] for write in writes), *split_by_size(markers + bank_writes), [last_write]]
 
 
 async def read_restore_record(gateway: EtcdGateway) -> RestoreRecord | None:

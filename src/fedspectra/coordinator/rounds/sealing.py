@@ -40,7 +40,7 @@ class SealDecision(NamedTuple):
 
 def needs_two_trained_updates(state: RoundState, policy: RoundPolicy) -> bool:
     """Return whether a version must not result from exactly one trained update."""
-    return policy.min_contributors > 1 and len(state.account_counts) >= _MIN_PRIVATE_BANK_COUNT
+    return policy.min_contributors > 1 and state.reader_count >= _MIN_PRIVATE_BANK_COUNT
 
 
 def can_seal(state: RoundState, policy: RoundPolicy) -> bool:

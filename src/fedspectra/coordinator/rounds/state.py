@@ -86,6 +86,12 @@ class RoundState:
         }
 
     @cached_property
+    def reader_count(self) -> int:
+        """The banks that can download this round's version, which suspended ones can too."""
+        readers = {client_id for client_id, each in self.enrollments.items() if not each.revoked}
+        return len(readers.union(self.account_counts))
+
+    @cached_property
     def enrolled_account_count(self) -> int:
         return sum(self.account_counts.values())
 
@@ -182,6 +188,7 @@ def _extend_cached_properties(
     reasons = {key: reason for key, reason in added.items() if reason}
     vars(state).update(
         account_counts=previous.account_counts,
+        reader_count=previous.reader_count,
         enrolled_account_count=previous.enrolled_account_count,
         missing_clients=previous.missing_clients.difference(added),
         untrained_reasons=previous.untrained_reasons | reasons,

@@ -139,7 +139,7 @@ class DiskStore:
     def write_blob(self, digest: Digest, parts: Sequence[Buffer]) -> None:
         """Store the concatenation of `parts` durably."""
         self._write_file(self._blob_directory / digest, parts)
-        self._delete_loss_record(digest)
+        self.delete_loss_record(digest)
 
     def write_pack(self, name: Digest, parts: Sequence[Buffer]) -> None:
         """Store the concatenation of `parts` durably, and make its blobs readable.
@@ -261,7 +261,7 @@ class DiskStore:
         for name in filter(re.compile(DIGEST_PATTERN).fullmatch, [*self.lost_names]):
             with contextlib.suppress(StorageError):
                 if self.read_blob(name) is not None:
-                    self._delete_loss_record(name)
+                    self.delete_loss_record(name)
 
     def _list_replaced_blobs(self, name: Digest, parts: Sequence[Buffer]) -> list[Digest]:
         """Return the blobs that the stored pack `name` lists, and the pack in `parts` does not."""
@@ -270,7 +270,7 @@ class DiskStore:
         new_digests = set(read_index(io.BytesIO(b"".join(parts))).list_digests())
         return [digest for digest in index.list_digests() if digest not in new_digests]
 
-    def _delete_loss_record(self, name: str) -> None:
+    def delete_loss_record(self, name: str) -> None:
         if name in self.lost_names:
             self.lost_names.discard(name)
             with contextlib.suppress(OSError):

@@ -270,6 +270,12 @@ class MetadataStore:
         writes = [_put_json(_CONFIGURATION_KEY, signed), audit_entry]
         await self._transact(basis.compare_guards("head", "incarnation"), writes, ["incarnation"])
 
+    async def record_files(
+        self, basis: StateView, conditions: Sequence[Compare], writes: Sequence[Put]
+    ) -> None:
+        """Apply `writes`, which name files that became durable on a majority after `basis`."""
+        await self._transact([*basis.compare_guards("incarnation"), *conditions], writes)
+
     async def change_enrollment(
         self, client_id: ClientId, change: Callable[[Enrollment | None], Enrollment]
     ) -> None:

@@ -45,7 +45,7 @@ def locate_packs(chain: VersionChain, ranges: Mapping[Digest, VersionRange]) -> 
 def list_unpacked_indices(indices: range, packs: Iterable[slice]) -> list[int]:
     """Return the `indices` that are in none of `packs`, in increasing order."""
     result, start = list[int](), indices.start
-    for pack in sorted(packs):
+    for pack in sorted(packs, key=lambda pack: pack.start):
         result += range(start, min(pack.start, indices.stop))
         start = max(start, pack.stop)
     return [*result, *range(start, indices.stop)]

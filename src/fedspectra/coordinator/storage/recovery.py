@@ -9,6 +9,7 @@ from collections.abc import Awaitable, Callable, Iterable
 from itertools import filterfalse
 from typing import TypeVar
 
+from fedspectra.coordinator.bank_directives import DirectiveStore
 from fedspectra.coordinator.health import HealthMonitor
 from fedspectra.coordinator.rounds.records import Batch
 from fedspectra.coordinator.storage import packing
@@ -38,7 +39,7 @@ _SEGMENT_CHECK_INTERVAL = 60.0
 
 
 class Recovery:
-    """Brings every version and a lasting round's segments to this disk."""
+    """Brings every version, the banks' directives and a lasting round's segments to this disk."""
 
     def __init__(
         self,
@@ -46,11 +47,13 @@ class Recovery:
         metadata: MetadataStore,
         chain: VersionChain,
         health: HealthMonitor,
+        directives: DirectiveStore,
     ) -> None:
         self._store = store
         self._metadata = metadata
         self._chain = chain
         self._health = health
+        self._directives = directives
         self._recovered_version_count = 0
         self._loss_lock = asyncio.Lock()
         """Keeps one version from recording the loss of a state that another has recomputed."""
@@ -77,6 +80,7 @@ class Recovery:
         await self._metadata.write_barrier()
         await self._chain.wait_for_version(self._metadata.view.state.version)
         await self._recover_new_versions()
+        await self._recover_directives()
 
     async def run(self) -> None:
         """Recover and delete in the background, until cancelled."""
@@ -89,6 +93,7 @@ class Recovery:
                 self._delete_expired_files,
                 self._recover_round_segments,
                 self._recover_new_versions,
+                self._recover_directives,
                 self._scrub_versions,
             ):
                 try:
@@ -129,6 +134,12 @@ class Recovery:
             await self._metadata.write_barrier()
             if batch in self._metadata.view.state.batches:
                 raise
+
+    async def _recover_directives(self) -> None:
+        """Verify or fetch the new files, and scrub one of the others."""
+        self._directives.request_check()
+        files = await self._directives.list_unchecked_files()
+        await _recover_all(self._directives.recover_file, files)
 
     async def _recover_new_versions(self) -> None:
         chain, disk = self._chain, self._store.disk
