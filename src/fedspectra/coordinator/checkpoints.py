@@ -87,6 +87,8 @@ class CheckpointKeeper:
         self._save_requested = asyncio.Event()
         self._save_ended = Signal()
         self._confirmed = Signal()
+        self._confirmation_lock = asyncio.Lock()
+        self._started_confirmation = self._finished_confirmation = 0
 
     async def run(self) -> None:
         """Save each change and confirm each version, until cancelled."""
@@ -117,7 +119,12 @@ class CheckpointKeeper:
 
         Raise UnavailableError if too few replicas can save it.
         """
-        await self._confirm_position(await self._read_latest_position())
+        required_number = self._started_confirmation + 1
+        async with self._confirmation_lock:  # One confirmation serves all callers that wait here.
+            if self._finished_confirmation < required_number:
+                self._started_confirmation += 1
+                await self._confirm_position(await self._read_latest_position())
+                self._finished_confirmation = self._started_confirmation
 
     async def request_latest_save(self, name: str) -> bool:
         """Return whether replica `name` has saved every change committed before the call."""

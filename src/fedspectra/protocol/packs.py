@@ -89,7 +89,9 @@ class PackDirectory:
             return True
         return False
 
-    def read_blob(self, digest: Digest) -> bytes | None:
+    def read_blob(
+        self, digest: Digest, cached_frame_count: int = _CACHED_FRAME_COUNT
+    ) -> bytes | None:
         """Return the blob, or None if no pack has an intact copy."""
         with self._lock:
             cached_frames = list(self._cache)
@@ -97,7 +99,7 @@ class PackDirectory:
             if (content := frame.get(digest)) is not None and compute_digest(content) == digest:
                 with self._lock:
                     others = [each for each in self._cache if each is not frame]
-                    self._cache = deque([*others, frame], _CACHED_FRAME_COUNT)
+                    self._cache = deque([*others, frame], cached_frame_count)
                 return bytes(content)
         return None
 

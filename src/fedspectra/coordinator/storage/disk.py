@@ -231,7 +231,7 @@ class DiskStore:
                 digests = filter(re.compile(DIGEST_PATTERN).fullmatch, names)
             for digest in digests:
                 with self._pack_lock:
-                    if self.packs.read_blob(digest) is not None:
+                    if self.packs.read_blob(digest, cached_frame_count=1) is not None:
                         (self._blob_directory / digest).unlink(missing_ok=True)
         except OSError as error:
             raise StorageError(f"{self._blob_directory}: cannot delete: {error}") from error

@@ -114,15 +114,21 @@ class Packer:
             del self._version_sizes[version]
         contents = [await self._chain.read_header_content(version) for version in versions]
         headers = {compute_digest(each): decode_message(each, VersionHeader) for each in contents}
-        name, groups, writer = compute_digest(contents[-1]), group_blobs(headers), PackWriter()
+        name, groups, disk = compute_digest(contents[-1]), group_blobs(headers), self._store.disk
+        await asyncio.to_thread(disk.write_pack, name, [await self._encode_pack(headers, groups)])
+        for digests in groups:
+            await asyncio.to_thread(disk.delete_packed_blobs, digests)
+
+    async def _encode_pack(
+        self, headers: dict[Digest, VersionHeader], groups: list[list[Digest]]
+    ) -> bytes:
+        name, writer = [*headers][-1], PackWriter()
         for digests in groups:
             await self._add_frames(writer, digests)
         content = await asyncio.to_thread(writer.finish_pack, headers)
         if not await asyncio.to_thread(is_intact_pack, name, content):
             raise StorageError(f"the new pack {name} does not return the blobs that it was given")
-        await asyncio.to_thread(self._store.disk.write_pack, name, [content])
-        for digests in groups:
-            await asyncio.to_thread(self._store.disk.delete_packed_blobs, digests)
+        return content
 
     async def _add_frames(self, writer: PackWriter, digests: list[Digest]) -> None:
         blobs = {}
