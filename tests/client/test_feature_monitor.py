@@ -91,6 +91,22 @@ def test_incident_outlasts_a_lost_profile_until_a_correction(tmp_path, columns):
         assert check_table(tmp_path, table, version) == []
 
 
+@pytest.mark.parametrize("is_misjoined", [False, True])
+def test_rolling_sums_lose_their_order_during_a_downtime(tmp_path, is_misjoined):
+    amounts = np.random.default_rng(1).gamma(2, 50, (2, 20, len(TABLES[0])))
+    transfers = TABLES[0].head(2).select(src="account_id", dst=pl.col("account_id").reverse())
+
+    def check_day(monitor, day, ids=TABLES[0]["account_id"]):
+        inflow, outflow = amounts[:, day : day + 7].sum(axis=1)
+        table = TABLES[0].select("age", account_id=ids, inflow=inflow, outflow=outflow)
+        return monitor.record_snapshot(build_graph(table, transfers), VERSION).messages
+
+    monitor = FeatureMonitor(tmp_path)
+    assert not any(check_day(monitor, day) for day in range(4))
+    ids = TABLES[0]["account_id"].shuffle(0) if is_misjoined else TABLES[0]["account_id"]
+    assert bool(check_day(FeatureMonitor(tmp_path), 11, ids)) == is_misjoined
+
+
 def test_weekends_month_ends_and_churn_are_no_fault(tmp_path):
     assert not any(check_table(tmp_path, table) for table in TABLES)
 

@@ -18,7 +18,12 @@ from fedspectra.protocol.incident import Incident
 from fedspectra.protocol.manifest import Contributor
 from fedspectra.protocol.notification import IncidentReport
 from fedspectra.protocol.update import ModelVersion
-from fedspectra.signature.feature_columns import ProfileComparison, TableProfile, create_profile
+from fedspectra.signature.feature_columns import (
+    ProfileComparison,
+    TableProfile,
+    create_profile,
+    select_static_columns,
+)
 from fedspectra.system.files import write_atomically
 
 logger = logging.getLogger(__name__)
@@ -71,6 +76,7 @@ class FeatureMonitor:
         self._path = state_directory / "feature-profile.npz"
         self._state: _State | None = None
         self._checked_table: object = None
+        self._snapshot_count = 0
 
     def load_faults(self) -> ColumnFaults:
         """Return the faults of the snapshot that was recorded last."""
@@ -90,6 +96,9 @@ class FeatureMonitor:
         state = self._state = self._state or self._load_state()
         incidents = model_version.entry.incidents if model_version.entry else ()
         known, stabilities = state.record.faults, dict(state.record.stabilities)
+        self._snapshot_count += 1
+        # After a start, the stored snapshot and then the first ingest follow any number of tables.
+        may_follow_gap = self._snapshot_count <= 2
         has_incident = any(each.is_open and COLUMN_STATISTIC in each.evidence for each in incidents)
         is_accepted = bool(known.messages and not known.list_messages(incidents))
         is_accepted |= known.messages == _UNKNOWN_FAULTS and not has_incident
@@ -103,12 +112,15 @@ class FeatureMonitor:
             is_corrected = _find_faults(profile, state.baseline, stabilities)
             messages = {} if is_accepted or is_corrected else _UNKNOWN_FAULTS
         elif (comparison := ProfileComparison(state.baseline, profile)).is_comparable:
-            messages = {} if is_accepted else comparison.find_faults(stabilities)
+            is_distant = may_follow_gap and not known.messages
+            expected = select_static_columns(stabilities) if is_distant else stabilities
+            messages = {} if is_accepted else comparison.find_faults(expected)
             if state.previous:
                 # The baseline is older than one table, so only a sudden change is a new fault.
                 names = known.messages | _find_faults(state.previous, profile, stabilities)
                 messages = {name: text for name, text in messages.items() if name in names}
-            if comparison.has_changed and not messages and (is_accepted or not known.messages):
+            is_consecutive = not may_follow_gap and (is_accepted or not known.messages)
+            if comparison.has_changed and not messages and is_consecutive:
                 for name, correlation in comparison.get_correlations().items():
                     stabilities[name] = min(correlation, stabilities.get(name, 1.0))
         faults = ColumnFaults(

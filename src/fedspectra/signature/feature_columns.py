@@ -90,6 +90,17 @@ def create_profile(graph: Graph) -> TableProfile:
     )
 
 
+def select_static_columns(stabilities: Mapping[str, float]) -> dict[str, float]:
+    """Return the `stabilities` that hold over any number of tables, and 0 for the other columns.
+
+    A sum over the last week keeps its order from one day to the next, but not for a week.
+    """
+    return {
+        name: value if value >= _MAX_REFRESHED_CORRELATION else 0.0
+        for name, value in stabilities.items()
+    }
+
+
 class ProfileComparison:
     """The change from `baseline` to `current`, in the columns that both have."""
 
