@@ -42,6 +42,18 @@ def test_fraud_is_trained_on_after_its_transfers_have_left_the_window():
     assert np.count_nonzero(~has_transfers(graph, find_account_rows(graph, keys))) > 10
 
 
+def test_labels_of_a_downtime_get_examples_of_the_day_before_them():
+    previous, examples = replay_weeks(42)
+    graph = TIMELINE.build_snapshot(52)
+    examples = advance_examples(examples, graph, previous, MODEL)
+    table, entries = list_examples(examples), examples.log.entries
+    entries = entries[entries["time"] > get_time(43)]
+    entries = entries[has_transfers(graph, find_account_rows(graph, entries["key"]))]
+    lead_times = examples.log.find_entries(table["key"])["time"] - table["cutoff"]
+    assert len(entries) > 5
+    assert np.isin(entries["key"], table["key"][(lead_times > 0) & (lead_times <= 86_400)]).all()
+
+
 def test_undated_label_keeps_its_arrival_time_through_a_rebuild():
     _, examples = replay_weeks(56, is_dated=False)
     rebuilt = advance_examples(examples, TIMELINE.build_snapshot(56, is_dated=False), None, MODEL)

@@ -51,6 +51,7 @@ _COHORTS_PER_DELAY = 6
 _MIN_WINDOW_SHARE = 0.24
 """An example shows at least this share of a window. A share of 1/4 would fix the weekday."""
 _MAX_INITIAL_COHORT_COUNT = 6
+_MAX_BACKLOG_CAPTURE_COUNT = 16
 _MAX_SNAPSHOT_COUNT = 1024
 
 _SourceFactory = Callable[[Graph, LabelLog], ExampleSource]
@@ -342,6 +343,35 @@ def _capture_pending_labels(
         if examples.log.window is None:  # The first cohorts have the labels after their cutoffs.
             due = due[entries["time"][due] <= min(_schedule_cohorts(log, None), default=np.inf)]
         yield from _capture_before_labels(entries[due], snapshot, own_log, log, create_source)
+        if window := examples.log.window:
+            yield from _capture_backlog(entries[due], window.end, graph, log, create_source)
+
+
+def _capture_backlog(
+    entries: NDArray[Any],
+    previous_end: float,
+    graph: Graph,
+    log: LabelLog,
+    create_source: _SourceFactory,
+) -> Iterator[Segment]:
+    """Yield the examples that daily snapshots since the data time `previous_end` would have given.
+
+    After a downtime, a fraud can have begun after the previous snapshot. An undated label has the
+    time of the window's end, so `graph` could show what followed it.
+    """
+    assert log.window is not None
+    window, day = log.window, log.window.convert_days(1)
+    first_time = max(previous_end + day, window.start + _get_cohort_interval(log))
+    entries = entries[(entries["time"] > first_time) & (entries["time"] != window.end)]
+    entries = entries[has_transfers(graph, find_account_rows(graph, entries["key"]))]
+    if not len(entries):
+        return
+    cutoffs = np.minimum(np.nextafter(entries["time"], -np.inf), window.end)
+    width = max(day, (window.end - first_time) / _MAX_BACKLOG_CAPTURE_COUNT)
+    groups, source = (window.end - cutoffs) // width, create_source(graph, log)
+    for group in np.unique(groups)[::-1]:
+        is_member = groups == group
+        yield source.capture_segment(cutoffs[is_member].min(), entries["key"][is_member])
 
 
 def _capture_before_labels(
