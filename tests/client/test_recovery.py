@@ -7,15 +7,17 @@ import os
 import shutil
 import time
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import polars as pl
 import pytest
 from msgspec.structs import replace
 
-from fedspectra.client import current_state, notifier, steps, updates
+from fedspectra.client import bank, current_state, notifier, steps, updates
 from fedspectra.client.bank import Client
 from fedspectra.client.health import Health
 from fedspectra.client.model_cache import load_model_version
+from fedspectra.client.notifier import Notifier
 from fedspectra.client.scored_graphs import ScoredGraphs
 from fedspectra.system.locks import try_lock_state
 from tests.support.client.bank import get_metric
@@ -68,6 +70,39 @@ async def test_any_exception_in_training_gives_a_zero_update(
     await run_rounds(script)
 
     assert "training failed: RuntimeError: can't allocate memory" in client.health.list_problems()
+
+
+@pytest.mark.parametrize(
+    ("owner", "name", "step"),
+    [(bank, "PartWatcher", "polling"), (Notifier, "observe_version", "observing")],
+)
+async def test_error_outside_the_steps_stops_no_round(
+    files, client, run_rounds, monkeypatch, owner, name, step
+):
+    async def script(run_round):
+        assert await run_round(files.create_version(0))
+        await wait_until(lambda: f"{step} failed: fault" in client.health.list_problems())
+
+    client.poll_interval = 0.01
+    monkeypatch.setattr(owner, name, Mock(side_effect=OSError("fault")))
+    await run_rounds(script)
+
+
+async def test_failed_report_is_tried_again(files, run_rounds, monkeypatch):
+    create_report, failures = updates.create_report, [OSError("fault")] * 2
+
+    def fail_twice(*arguments):
+        if failures:
+            raise failures.pop()
+        return create_report(*arguments)
+
+    async def script(run_round):
+        assert await run_round(files.create_version(0))
+
+    monkeypatch.setattr(updates, "create_report", fail_twice)
+    monkeypatch.setattr(steps, "_RESTART_DELAY", 0.01)
+    await run_rounds(script)
+    assert not failures
 
 
 async def test_failed_notifier_is_reported_and_restarted(client, run_rounds, monkeypatch):

@@ -208,6 +208,26 @@ def test_clients_that_number_their_snapshots_differently_agree_on_them(tmp_path,
     assert names[0].export_report(repeated, graphs[0]).snapshot_id != reports[0].snapshot_id
 
 
+def test_incident_of_a_downtime_begins_after_the_snapshots_before_it(tmp_path, client, files):
+    graphs, names = (
+        ScoredGraphs(tmp_path / "standby"),
+        SnapshotNames(client.config.kit_directory, is_standby=True),
+    )
+    for _ in range(4):
+        files.append_part()
+        files.ingest_into(graphs)
+    names.informed_snapshot, graph = 3, graphs.current.graph
+    update = create_update(graphs.current, files.create_version(0), "bank", skip_training=True)
+    report = replace(names.export_report(update.report, graph), snapshot=12)
+    diagnosis = replace(DUPLICATE_DIAGNOSIS, first_snapshot=4)
+    entry = files.create_version(9, Update("", {}, report, ValidationMetrics()), diagnosis).entry
+
+    imported = names.import_entry(entry, graph)
+
+    assert (imported.snapshot, imported.incidents[0].first_snapshot) == (4, 4)
+    assert names.import_entry(entry, graph, imported) == imported
+
+
 @pytest.mark.parametrize("was_ingested", [False, True])
 async def test_takeover_of_a_stream_does_not_describe_its_window_again(
     client, files, run_rounds, was_ingested

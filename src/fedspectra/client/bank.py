@@ -147,6 +147,8 @@ class Client:
                 self._model_version = self._saved_version = saved
                 self._entry = saved.entry
                 self.metrics.record_version(saved)
+                if current := self.graphs.current:
+                    self._snapshot_names.informed_snapshot = current.graph.snapshot
             with unwrap_exception_group():
                 async with self._steps.task_group as tasks:
                     if self.poll_interval:
@@ -156,8 +158,10 @@ class Client:
                         follow_erasures = partial(exchange.follow_erasures, self.health)
                         tasks.create_task(self._steps.run_loop("erasing", follow_erasures))
                         await exchange.wait_for_first_exchange()
-                        tasks.create_task(self._poll_files(self.poll_interval))
-                        tasks.create_task(self._report_health(self.poll_interval))
+                        poll_files = partial(self._poll_files, self.poll_interval)
+                        tasks.create_task(self._steps.run_loop("polling", poll_files))
+                        report_health = partial(self._report_health, self.poll_interval)
+                        tasks.create_task(self._steps.run_loop("reporting", report_health))
                         renew = partial(follow_renewals, self.config, participant, self.health)
                         tasks.create_task(self._steps.run_loop("renewal", renew))
                     scoring = ScoringLoops(self.config, self._steps, self.health)
@@ -174,7 +178,8 @@ class Client:
                         tasks.create_task(self._steps.run_loop("notifying", run_notifier))
                     run_mailbox = partial(self._counterparties.run, participant)
                     tasks.create_task(self._steps.run_loop("mailbox", run_mailbox))
-                    await participant.run(self.produce_update, self.observe_version)
+                    observe = partial(self._steps.call_step, "observing", self.observe_version)
+                    await participant.run(self._produce_update_until_done, observe)
 
     async def _wait_for_state(self, stack: ExitStack) -> None:
         """Own the state directory until `stack` ends. `predict` owns it during its own ingest."""
@@ -247,6 +252,9 @@ class Client:
         report = self._snapshot_names.export_report(report, pinned.graph, self._entry)
         return replace(update, report=report)
 
+    async def _produce_update_until_done(self, model_version: ModelVersion) -> Update:
+        return await self._steps.retry_step("updating", partial(self.produce_update, model_version))
+
     async def _add_evidence(self, update: Update) -> Update:
         """Return `update` with the comparisons' evidence, and report one that keeps failing."""
         deadline = time.monotonic() + EVIDENCE_TIMEOUT
@@ -270,7 +278,7 @@ class Client:
         if not names.is_own_number(entry.snapshot):
             self.graphs.inherit_window(entry)
         graph = current.graph if current else None
-        return replace(model_version, entry=names.import_entry(entry, graph))
+        return replace(model_version, entry=names.import_entry(entry, graph, self._entry))
 
     def read_clock(self) -> float:
         """Return the Unix time by which the arrivals of deliveries are measured."""

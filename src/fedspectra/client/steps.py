@@ -62,6 +62,27 @@ class StepRunner:
                 recovery.cancel()
             await asyncio.sleep(_RESTART_DELAY)
 
+    async def retry_step(self, step: str, function: Callable[[], Awaitable[T]]) -> T:
+        """Return the first result of `function`. Each error before it is reported as a step's."""
+        while True:
+            try:
+                result = await function()
+            except (Exception, PanicException) as error:
+                self._report_failure(step, error)
+                await asyncio.sleep(_RESTART_DELAY)
+            else:
+                self._health.step_errors.pop(step, None)
+                return result
+
+    def call_step(self, step: str, function: Callable[[T], None], argument: T) -> None:
+        """Call `function` in this thread, and report its error as a step's."""
+        try:
+            function(argument)
+        except (Exception, PanicException) as error:
+            self._report_failure(step, error)
+        else:
+            self._health.step_errors.pop(step, None)
+
     def start_step(self, step: str, function: Callable[[], None], after: str | None = None) -> None:
         """Run `function` in the background once the step `after` is done, unless `step` runs."""
 

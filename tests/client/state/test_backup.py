@@ -2,9 +2,12 @@ import os
 import shutil
 
 import pytest
+from msgspec.structs import replace
 
+from fedspectra.operator.client import OperatorClient
 from fedspectra.protocol.errors import ConfigurationError, StorageError
 from fedspectra.tables.sources.spool import Spool
+from fedspectra.transport.configuration import ConfigurationStore
 from tests.support.client.state_bank import ACCOUNT_COUNT
 from tests.support.file_damage import DAMAGES
 
@@ -69,6 +72,21 @@ def test_backup_of_a_refilled_state_keeps_the_earlier_one(machine, backup_path):
     machine.run_command("backup-bank", backup_path)
     (kept_path,) = machine.directory.glob("backup-before-*.zip")
     assert kept_path.read_bytes() == content
+
+
+async def test_restore_brings_back_moved_replicas_without_a_writable_kit(machine):
+    kit_directory = machine.config.kit_directory
+    store = ConfigurationStore(kit_directory, machine.state)
+    replicas = tuple(replace(each, host="127.0.0.2") for each in store.current.replicas)
+    async with OperatorClient(machine.bank.directory / "operator") as operator:
+        moved = replace(store.current, sequence=1, replicas=replicas)
+        store.adopt_record(operator.sign_configuration(moved))
+    store.write_file()
+    (kit_directory / "configuration.json").unlink()
+    machine.run_command("backup-bank", path := machine.directory / "backup.zip")
+    shutil.rmtree(machine.state)
+    machine.run_command("restore-bank", path)
+    assert ConfigurationStore(kit_directory, machine.state).current.replicas == replicas
 
 
 def test_restored_files_are_private(machine, backup_path):

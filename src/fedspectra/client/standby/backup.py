@@ -2,7 +2,7 @@
 
 bank-backup-1       the bank's name; the file name states the format
 inventory.json      what the stores had when they were opened; release 0.4 wrote none
-directives.json, examples/, row-order/, spool/, gate/    as in the state directory
+others              the irreplaceable `STATE_ENTRIES`, as in the state directory
 """
 
 import fcntl
@@ -19,17 +19,18 @@ import msgspec
 
 from fedspectra.client.config import ClientConfig
 from fedspectra.client.standby import directives
-from fedspectra.client.standby.inventory import Inventory
+from fedspectra.client.standby.inventory import STATE_ENTRIES, Inventory
 from fedspectra.protocol.errors import ConfigurationError, StorageError
 from fedspectra.protocol.kit import read_kit
 from fedspectra.system.files import replace_atomically
-from fedspectra.system.records import list_record_paths, read_stored_file
+from fedspectra.system.records import read_stored_file
 from fedspectra.tables.sources.spool import Spool
 
 logger = logging.getLogger(__name__)
 
 _FORMAT_NAME = "bank-backup-1"
 _INVENTORY_NAME = "inventory.json"
+_LOCKED_NAMES = ("examples", "row-order", "spool")
 _ARCHIVE_ERRORS = (zipfile.BadZipFile, KeyError, zlib.error, EOFError, ValueError, RuntimeError)
 
 
@@ -83,8 +84,10 @@ def _add_stores(archive: zipfile.ZipFile, directory: Path) -> Inventory:
                 with suppress(ValueError):  # The store has opened without this file.
                     archive.writestr(name, read_stored_file(path) or b"")
 
-    # First, so that a restore repeats an erasure that comes during the backup.
-    add_files(*list_record_paths(directory / directives.FILE_NAME), directory / "gate")
+    # The directives go first, so that a restore repeats an erasure that comes during the backup.
+    for pattern, kind in STATE_ENTRIES.items():
+        if kind == "irreplaceable" and pattern not in _LOCKED_NAMES:
+            add_files(*sorted(directory.glob(pattern)))
     with _lock_for_reading(directory / "examples"):
         inventory.add_examples(directory)
         add_files(directory / "examples")

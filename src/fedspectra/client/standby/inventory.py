@@ -12,6 +12,7 @@ from fedspectra.tables.sources.spool import Spool
 Kind = Literal["irreplaceable", "derived", "disposable"]
 
 STATE_ENTRIES: dict[str, Kind] = {
+    "configuration.json": "irreplaceable",
     "directives.json*": "irreplaceable",
     "examples": "irreplaceable",
     "gate": "irreplaceable",

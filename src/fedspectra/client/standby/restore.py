@@ -18,12 +18,14 @@ from fedspectra.client.standby.inventory import (
 )
 from fedspectra.graph.ingest.part_order import merge_part_orders
 from fedspectra.graph.order.files import HistoryFiles
+from fedspectra.protocol.configuration import CONFIGURATION_FILE
 from fedspectra.protocol.errors import ConfigurationError, StorageError
 from fedspectra.protocol.kit import read_kit
 from fedspectra.system.files import create_directory, sync_directory
 from fedspectra.system.locks import try_lock_state
 from fedspectra.tables.sources.spool import Spool, lock_spool_directory
 from fedspectra.tables.sources.spool_merge import merge_spools
+from fedspectra.transport.configuration import ConfigurationStore
 
 _PINNED_NAME = "pinned.bin"
 
@@ -57,6 +59,10 @@ def restore_bank_backup(config: ClientConfig, path: Path, *, replaces_examples: 
             _restore_examples(directory, present, staging, saved, replaces_examples)
             _restore_row_order(directory / "row-order", staging / "row-order")
             _restore_gate(directory / "gate", staging / "gate", pin == saved_directives.pin)
+            if (staging / CONFIGURATION_FILE).exists():
+                store = ConfigurationStore(config.kit_directory, directory)
+                store.adopt_record(ConfigurationStore(config.kit_directory, staging).signed)
+                store.write_file()
             for each in staging.glob("spool/*/"):
                 create_directory(directory / "spool", 0o700)
                 with lock_spool_directory(directory / "spool" / each.name) as spool:

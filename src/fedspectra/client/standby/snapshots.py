@@ -29,6 +29,8 @@ class SnapshotNames:
         self._last_shared_id: str | None = None
         self._shared_ids: dict[str, str] = {}
         """By the id of each recently reported snapshot."""
+        self.informed_snapshot = 0
+        """The number of this client's snapshot when it last learned a decision."""
 
     def export_report(
         self, report: ScoreReport, graph: Graph, entry: Contributor | None = None
@@ -76,8 +78,10 @@ class SnapshotNames:
         numbers = entry.snapshot, *(each.first_snapshot for each in entry.incidents)
         return self._offset == 0 and max(numbers) < STANDBY_OFFSET
 
-    def import_entry(self, entry: Contributor, graph: Graph | None) -> Contributor:
-        """Return `entry` with this client's names, given its current `graph`.
+    def import_entry(
+        self, entry: Contributor, graph: Graph | None, previous: Contributor | None = None
+    ) -> Contributor:
+        """Return `entry` with this client's names, given its `graph` and the `previous` result.
 
         A snapshot of the other client gets the number 0 unless `graph` has its transfers.
         """
@@ -87,11 +91,24 @@ class SnapshotNames:
         elif graph and self._compute_shared_id(graph) == entry.snapshot_id:
             latest, graph_version = graph.snapshot, graph.version
 
+        # Counting back fails after a downtime, whose backlog is one snapshot. An incident that
+        # opened meanwhile then begins after the snapshots that this client already had.
+        known = {each.opened_version: each for each in previous.incidents} if previous else {}
+        lower_bounds = {}
+        for each in entry.incidents:
+            if each.opened_version in known:
+                lower_bounds[each.first_snapshot] = known[each.opened_version].first_snapshot
+            elif each.opened_version <= entry.base_version:
+                lower_bounds[each.first_snapshot] = self.informed_snapshot + 1
+        self.informed_snapshot = graph.snapshot if graph else 0
+
         def import_number(snapshot: int) -> int:
             if self.is_own_number(snapshot):
                 return snapshot - self._offset
             is_comparable = not self.is_own_number(entry.snapshot)
-            return max(latest - is_comparable * max(entry.snapshot - snapshot, 0), 1)
+            number = latest - is_comparable * max(entry.snapshot - snapshot, 0)
+            bound = lower_bounds.get(snapshot, 1)
+            return max(number, min(bound, latest) if latest else bound)
 
         diagnosis = entry.diagnosis
         return replace(
