@@ -80,3 +80,58 @@ def test_pyg_attributes_have_their_usual_meaning(data_class, attributes, labels,
     defaults = {"x": torch.ones(4, 1), "y": torch.tensor([0, 1, 0, 1]), "edge_index": edge_index}
     graph = api.build_graph_from_pyg(data_class(**defaults | attributes))
     assert (graph.labels.tolist(), graph.columns) == (labels, columns)
+
+
+def test_change_log_of_accounts_is_applied():
+    accounts = pl.DataFrame({"account_id": [0, 1, 2, 1, 0], "f0": range(5), "Op": [*"IIIUD"]})
+    options = api.TableOptions(account_updates=True, deletions={"Op": ("D",)})
+    graph = api.build_graph(accounts, pl.DataFrame(TRANSFERS), options)
+    values = zip(graph.read_account_ids(), graph.features[:, 0], strict=True)
+    assert dict(values) == {1: 3, 2: 2}
+
+
+def test_transfers_that_spell_all_ids_differently_are_refused():
+    accounts = pl.DataFrame({"account_id": range(100_000, 100_030)})
+    ids = accounts["account_id"].cast(pl.String).str.zfill(10)
+    with pytest.raises(api.FedspectraError, match=r"^transfers: "):
+        api.build_graph(accounts, pl.DataFrame({"src": ids, "dst": ids.reverse()}))
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        {"deletions": {"status": "void"}},
+        {"label_values": {1: 1}},
+        {"ignore": "name"},
+        {"encoding": 8},
+    ],
+)
+def test_option_of_another_type_is_refused(options):
+    with pytest.raises(api.FedspectraError, match=f"Invalid {next(iter(options))}"):
+        api.TableOptions(**options)
+
+
+def test_pyg_data_can_have_arrays_and_lists_and_a_mask_of_indices(data_class):
+    data = data_class(
+        x=torch.ones(3, 2).numpy(),
+        y=[0, 1, 1],
+        edge_index=[[0], [1]],
+        train_mask=torch.tensor([2, 0]),
+    )
+    assert api.build_graph_from_pyg(data).labels.tolist() == [0, -1, 1]
+
+
+@pytest.mark.parametrize(
+    ("name", "value"),
+    [
+        ("num_nodes", 5),
+        ("x", torch.ones(3, 2, 2)),
+        ("edge_index", torch.zeros(5, 2, dtype=torch.long)),
+        ("train_mask", torch.ones(2, dtype=torch.bool)),
+        ("y", ["a", "b", "c"]),
+    ],
+)
+def test_pyg_attribute_of_another_shape_is_named(data_class, name, value):
+    valid = {"x": torch.ones(3, 2), "y": torch.ones(3), "edge_index": torch.tensor([[0], [1]])}
+    with pytest.raises(api.FedspectraError, match=name):
+        api.build_graph_from_pyg(data_class(**valid | {name: value}))

@@ -15,7 +15,7 @@ from fedspectra.client.bank import Client, run_client
 from fedspectra.client.config import ClientConfig, load_client_config
 from fedspectra.client.prediction import explain_account, fetch_model, score_accounts
 from fedspectra.client.scoring.explanation import Explanation
-from fedspectra.graph.build import build_graph as build_canonical_graph
+from fedspectra.graph.build import ingest_frames
 from fedspectra.graph.version import Graph
 from fedspectra.learning import Block, Network, NetworkShape, register_architecture
 from fedspectra.operator.run_layout import RunLayout
@@ -31,7 +31,7 @@ from fedspectra.protocol.manifest import Manifest
 from fedspectra.protocol.tensors import decode_tensors
 from fedspectra.protocol.update import ModelVersion
 from fedspectra.signature import compute_signature
-from fedspectra.tables import BankSource, TableOptions, convert_accounts, convert_transfers
+from fedspectra.tables import BankSource, TableOptions
 from fedspectra.tables.pyg import extract_pyg_accounts, extract_pyg_transfers
 from fedspectra.weighting.verification import decode_manifest
 
@@ -62,16 +62,15 @@ __all__ = [
 ]
 
 
+@translate_os_errors()
 def build_graph(accounts: Any, transfers: Any, options: TableOptions | None = None) -> Graph:
-    """Return the graph of two Polars or pandas DataFrames, read by the rules for files."""
+    """Return the graph that a client ingests from two Polars or pandas DataFrames as files."""
     options = options or TableOptions()
-    graph = build_canonical_graph(
-        convert_accounts(_convert_frame(accounts, "accounts"), options),
-        convert_transfers(_convert_frame(transfers, "transfers"), options),
+    if not isinstance(options, TableOptions):
+        raise InputError(f"options is a {type(options).__name__}. Pass a TableOptions.")
+    return ingest_frames(
+        _convert_frame(accounts, "accounts"), _convert_frame(transfers, "transfers"), options
     )
-    graph.has_loose_ids = options.id_matching == "loose"
-    graph.options = options
-    return graph
 
 
 def build_graph_from_pyg(data: Any, feature_names: tuple[str, ...] | None = None) -> Graph:
@@ -81,9 +80,10 @@ def build_graph_from_pyg(data: Any, feature_names: tuple[str, ...] | None = None
     unlabelled account, as is one outside `train_mask` or in `val_mask` or `test_mask`. The edge
     attributes `amount` and `edge_time` (or `time`) are used if `data` has them.
     """
+    accounts = extract_pyg_accounts(data, feature_names)
     return build_graph(
-        extract_pyg_accounts(data, feature_names),
-        extract_pyg_transfers(data),
+        accounts,
+        extract_pyg_transfers(data, len(accounts)),
         TableOptions(label_values={"-1": -1}, negative_amounts=True),
     )
 
@@ -134,7 +134,13 @@ def _check_version_exists(layout: RunLayout, version: int) -> None:
 
 def _convert_frame(frame: Any, table_name: str) -> pl.DataFrame:
     try:
-        return _convert_pandas_frame(frame) if hasattr(frame, "iterrows") else pl.DataFrame(frame)
+        rows = _convert_pandas_frame(frame) if hasattr(frame, "iterrows") else pl.DataFrame(frame)
+        # Parquet holds no Python objects. As lists, they are refused only if their column is read.
+        return rows.with_columns(
+            pl.lit(None, pl.List(pl.Null)).alias(each.name)
+            for each in rows
+            if each.dtype == pl.Object
+        )
     except (pa.ArrowException, pl.exceptions.PolarsError, TypeError, ValueError) as error:
         raise InputError(
             f"{table_name}: cannot convert the {type(frame).__name__} ({error}). Pass a DataFrame "

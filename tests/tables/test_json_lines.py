@@ -5,6 +5,7 @@ import json
 
 import pytest
 
+from fedspectra.client.inspection import inspect_source
 from fedspectra.graph.store import GraphStore
 from fedspectra.protocol.errors import InputError
 from fedspectra.tables import BankSource, TableOptions, read_accounts
@@ -124,3 +125,10 @@ def test_syntax_error_names_its_line(tmp_path, monkeypatch):
     write_files(tmp_path, {"a.json": '{"src": 1, "dst": 2}\n\n' * 3 + '{"src": oops}\n'})
     with pytest.raises(InputError, match=r"line 7 is invalid JSON.*oops"):
         read_parts(tmp_path)
+
+
+def test_last_part_without_payees_can_be_inspected(tmp_path):
+    parts = {"t/1.json": [{"src": 1, "dst": 2}], "t/2.json": [{"src": 1}]}
+    write_records(tmp_path, parts | {"a.json": [{"account_id": 1}]})
+    source = BankSource(accounts=tmp_path / "a.json", transfers=tmp_path / "t", settle_seconds=0)
+    assert inspect_source(source).transfer_count == 2

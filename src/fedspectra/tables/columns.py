@@ -90,6 +90,8 @@ class Header:
         resolved: dict[str, str] = {}
         for role in roles:
             name = options.columns.get(role, role)
+            if name and not self.find_column(name):  # A header can be written as a comment.
+                name = self.find_column(f"#{name}") or self.find_column(f"# {name}") or name
             if role in optional_roles and not (self.find_column(name) or self.find_column(role)):
                 continue
             if role in REQUIRED_ROLES or options.columns.get(role):

@@ -1,10 +1,12 @@
 """Converts a batch of a file's columns to a canonical frame."""
 
+import re
 from collections.abc import Sequence
 from shlex import quote
 
 import polars as pl
 
+from fedspectra.protocol.errors import InputError
 from fedspectra.tables.columns import Header, normalize_name
 from fedspectra.tables.context import FileContext
 from fedspectra.tables.deletions import DeletionMarkers
@@ -48,6 +50,8 @@ from fedspectra.tables.total_rows import (
 )
 
 CASH_PREFIX = "cash:"
+_POLARS_PATTERN = re.compile(r"\*|\^.*\$", re.DOTALL)
+"""Polars expands such a name to other columns."""
 _FORMAT_SAMPLE_SIZE = 1000
 _ID_ROLES = ("account_id", *TRANSFER_ID_ROLES)
 _EMPTY_ID = "is an empty id. Fill in or remove the row."
@@ -97,6 +101,11 @@ class Converter:
         columns += self._deletions.columns
         self.columns = list(dict.fromkeys(columns))
         """The file's columns that a batch must have."""
+        if name := next(filter(_POLARS_PATTERN.fullmatch, self.columns), None):
+            raise InputError(
+                f'{header.origin}: column "{name}" has a name that is a wildcard or a pattern. '
+                f"Rename it, or pass --ignore {quote(name)}."
+            )
         self.needs_first_batch = self._features is None and options.features is None
         """Whether the first batch determines the features, and so must be converted first."""
 

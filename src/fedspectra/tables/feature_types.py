@@ -7,13 +7,15 @@ import polars as pl
 
 from fedspectra.protocol.errors import InputError
 from fedspectra.tables.columns import normalize_name
-from fedspectra.tables.features import plan_features
+from fedspectra.tables.features import Feature, list_categories, plan_features
 from fedspectra.tables.parts import Part
 from fedspectra.tables.table import OpenPart, Table, sample_parts, translate_read_errors
 from fedspectra.tables.text import clean_text, is_text
 
 _SAMPLED_PART_COUNT = 256
 _SAMPLE_SIZE = 10_000
+_MIN_COUNTED_CATEGORIES = 256
+"""A column with fewer distinct values in its sample is not read to count them all."""
 
 
 def infer_feature_names(table: Table) -> tuple[str, ...] | None:
@@ -29,14 +31,31 @@ def infer_feature_names(table: Table) -> tuple[str, ...] | None:
     parts = [first, *(p for p in sample_parts(table.parts, _SAMPLED_PART_COUNT) if p != first)]
     samples = _sample_columns(table, parts, columns)
 
-    def plan_names(batch_count: int | None) -> tuple[str, ...]:
+    def plan_sample(batch_count: int | None) -> list[Feature]:
         values = {name: _concatenate(batches[:batch_count]) for name, batches in samples.items()}
-        return tuple(f.name for f in plan_features(opened.header, columns, values, table.options))
+        return plan_features(opened.header, columns, values, table.options)
 
-    with suppress(InputError, pl.exceptions.PolarsError):  # The table's reader reports it.
-        if len(table.parts) > 1 or plan_names(None) != plan_names(1):
-            return plan_names(None)
-    return None
+    try:
+        features = plan_sample(None)
+        is_needed = len(table.parts) > 1 or features != plan_sample(1)
+    except (InputError, pl.exceptions.PolarsError):  # The table's reader reports it.
+        return None
+    for column in (feature.column for feature in features if feature.category_bit == 0):
+        if samples[column]:
+            _count_categories(table, column, samples[column])
+    return tuple(feature.name for feature in features) if is_needed else None
+
+
+def _count_categories(table: Table, column: str, samples: Sequence[pl.Series]) -> None:
+    """Raise `LayoutError` if `column` has too many distinct values in all parts together."""
+    if pl.concat([each.cast(pl.String) for each in samples]).n_unique() < _MIN_COUNTED_CATEGORIES:
+        return
+    categories = pl.Series(column, dtype=pl.String)
+    for part in table.parts:
+        for batch in _iter_batches(table, part, column):
+            with suppress(pl.exceptions.PolarsError):  # The reader refuses a nested column.
+                text = pl.concat([categories, batch.to_series().cast(pl.String)])
+                categories = pl.Series(column, list_categories(text, part.name), pl.String)
 
 
 def _sample_columns(
@@ -85,9 +104,11 @@ def _concatenate(batches: Sequence[pl.Series]) -> pl.Series:
     return pl.concat([values.cast(pl.String) for values in batches])
 
 
-def _iter_batches(table: Table, part: Part) -> Iterator[pl.DataFrame]:
+def _iter_batches(table: Table, part: Part, column: str | None = None) -> Iterator[pl.DataFrame]:
     """Yield the unconverted batches of `part`, up to an error, which the table's reader reports."""
     with suppress(InputError), translate_read_errors(part):
         opened = OpenPart(table, part)
-        for decode in opened.iter_decoders():
-            yield decode(opened.context)
+        names = [opened.header.require_column(column, "")] if column else []
+        for decode in opened.iter_decoders(names):
+            batch = decode(opened.context)
+            yield batch[names] if names else batch

@@ -42,6 +42,9 @@ CATEGORY_LIMIT = 10_000
 _SECONDS_PER_DAY = 86_400
 _SAMPLE_SIZE = 10_000
 _DATE_SAMPLE_SIZE = 64
+_DATE_YEARS = range(1600, 2300)
+_MIN_DATE_NUMBER = 32_874
+"""1990 as a serial date. A smaller number can be a date feature's own value, in days since 1970."""
 _CATEGORY_BIT_NAME = re.compile(r"(.+)#([0-7])")
 _REGION_CODE = re.compile(r"[a-z]{2}|emea|apac|latam")
 _FRACTION = re.compile(r"-?(0|[1-9][0-9]*)?(\.[0-9]+|,([0-9]{1,2}|[0-9]{4,}))")
@@ -148,10 +151,9 @@ def convert_features(
 
 
 def _record_date_numbers(columns: Iterable[pl.Series], context: FileContext) -> None:
-    """Record the columns of numbers like 20240131 or 45322, which may not be dates elsewhere."""
+    """Record the columns of numbers like 45322, 20240131 or Unix times, unlike a date's days."""
     sample = pl.DataFrame([*columns]).head(_DATE_SAMPLE_SIZE).fill_nan(None)
-    is_date = pl.all().is_between(1.9e7, 2.1e7) | pl.all().is_between(32_874, 54_789)
-    for matches in sample.select(is_date.all() & pl.all().is_not_null().any()):
+    for matches in sample.select((pl.all().abs() >= _MIN_DATE_NUMBER).mean() >= 0.5):
         if matches[0]:
             context.set_format(get_scale_name(matches), "plain numbers")
 
@@ -222,8 +224,11 @@ def _convert_scalars(values: pl.Series, context: FileContext) -> pl.Series:
             values = clean_text(values).str.to_lowercase().replace(digits)
     try:
         if is_date:
-            return (convert_timestamps(values, context) / _SECONDS_PER_DAY).cast(pl.Float32)
-        return convert_numbers(values, context, pl.Float32())
+            seconds = convert_timestamps(values, context, _DATE_YEARS)
+            return (seconds / _SECONDS_PER_DAY).cast(pl.Float32)
+        numbers = convert_numbers(values, context, pl.Float32())
+        _record_date_numbers([numbers], context)
+        return numbers
     except InputError as error:
         if context.options.features is not None and not context.table.has_inferred_features:
             raise
@@ -233,17 +238,23 @@ def _convert_scalars(values: pl.Series, context: FileContext) -> pl.Series:
         ) from None
 
 
+def list_categories(text: pl.Series, origin: str) -> list[str]:
+    """Return the distinct values of `text`, or raise `LayoutError` if they are identifiers."""
+    categories = [category for category in text.unique().head(CATEGORY_LIMIT + 3) if category]
+    if len(categories) > CATEGORY_LIMIT:
+        raise LayoutError(
+            f'{origin}: text column "{text.name}" has more than {CATEGORY_LIMIT} '
+            f"distinct values, such as {categories[0][:60]!r}, so it is not a category. "
+            f"Pass --ignore {quote(text.name)} to skip it."
+        )
+    return categories
+
+
 def _encode_categories(values: pl.Series, context: FileContext) -> pl.Series:
     if values.dtype.is_nested():
         raise context.create_type_error(values, "strings")
     text = values.cast(pl.String)
-    categories = [category for category in text.unique().head(CATEGORY_LIMIT + 2) if category]
-    if len(categories) > CATEGORY_LIMIT:
-        raise LayoutError(
-            f'{context.origin}: text column "{values.name}" has more than {CATEGORY_LIMIT} '
-            f"distinct values, such as {categories[0][:60]!r}, so it is not a category. "
-            f"Pass --ignore {quote(values.name)} to skip it."
-        )
+    categories = list_categories(text, context.origin)
     codes = pl.Series(_hash_categories(categories, values.name, context), dtype=pl.UInt8)
     return text.replace_strict(categories, codes, default=None).cast(pl.UInt8)
 

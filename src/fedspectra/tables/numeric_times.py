@@ -74,13 +74,13 @@ def _infer_unit(numbers: NDArray[np.float64], name: str, context: FileContext) -
     scale = context.get_format(name)
     if len(sample) == 0 or scale == "step numbers":
         return "step"
-    _reject_year_last_times(sample, context)
+    reject_year_last_times(sample, context)
     seconds = sample / _find_ticks_per_second(sample)
     if np.mean((seconds >= MIN_CALENDAR_SECONDS) & (seconds < MAX_CALENDAR_SECONDS)) > 0.5:
         context.set_format(name, "calendar times")
         return _classify_unix_times(sample, seconds, context)
     is_serial = sample.min() >= _MIN_SERIAL_DATE and sample.max() < _MAX_SERIAL_DATE
-    notation = "serial-date" if is_serial else _find_date_notation(sample)
+    notation = "serial-date" if is_serial else find_date_notation(sample)
     if (order := context.options.date_order) and _are_short_dates(sample, order):
         notation = "short-year"
         if is_serial and _are_serial_dates(sample, name, context):
@@ -215,7 +215,7 @@ def _find_ticks_per_second(numbers: NDArray[np.float64]) -> NDArray[np.float64]:
     return scales[np.searchsorted(scales[:-1] * 1e11, np.fmax(numbers, 0), side="right")]
 
 
-def _find_date_notation(sample: NDArray[np.float64]) -> str | None:
+def find_date_notation(sample: NDArray[np.float64]) -> str | None:
     """Return "compact" or a key of `_UNDELIMITED_DATE_WIDTHS`, or None for other numbers."""
 
     def are_valid(month: NDArray[np.float64], day: NDArray[np.float64]) -> bool:
@@ -245,14 +245,14 @@ def _parse_undelimited_dates(
         raise type(error)(f"{error} If the numbers are not dates, pass --time-unit step.") from None
 
 
-def _reject_year_last_times(sample: NDArray[np.float64], context: FileContext) -> None:
+def reject_year_last_times(sample: NDArray[np.float64], context: FileContext) -> None:
     """Refuse times such as 31012024134500, which would be Unix milliseconds or steps."""
     for scale in (10**4, 10**6):
         dates, times = np.divmod(sample, scale)
         hours, rest = np.divmod(times * (10**6 // scale), 10**4)
         is_time = (hours < 24) & (rest < 6000) & (rest % 100 < 60)
         is_time &= (dates >= 10**6) & (dates < 10**8)
-        if is_time.all() and _find_date_notation(dates) == "year-last":
+        if is_time.all() and find_date_notation(dates) == "year-last":
             raise InputError(
                 f"{context.origin}: times such as {sample[0]:.0f} have a date with the year last. "
                 "Write them as 2024-01-31 13:45:00, or pass --time-unit if they are Unix times or "

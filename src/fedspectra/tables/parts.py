@@ -21,6 +21,10 @@ A file of a Delta table also has each of the table's columns, as null.
 """
 
 
+class RequestError(InputError):
+    """A request for a remote part has failed, which says nothing about its content."""
+
+
 class Projection(msgspec.Struct, frozen=True):
     """How a table's log or a spool changes the content of one of its Parquet files."""
 
@@ -50,7 +54,7 @@ class Part(msgspec.Struct, frozen=True, cache_hash=True):
     sequence: int | None = None
     """If the source has a log, a number that increases with the commit that added the part."""
     is_rewrite: bool = False
-    """Whether the source's log shows that the part may have copies of earlier rows."""
+    """Whether the part may have copies of earlier rows, as far as the source's log still shows."""
     projection: Projection | None = None
     is_compaction: bool = False
     """Whether the log says that it has only such copies."""

@@ -3,6 +3,7 @@
 import codecs
 import re
 from collections.abc import Iterable
+from functools import cache
 from pathlib import Path
 from typing import Literal, get_args
 
@@ -105,6 +106,13 @@ class TableOptions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     """A CSV file has no end marker, so it is read only after it is unmodified for this long."""
 
     def __post_init__(self) -> None:
+        for name, annotation in _list_checked_fields():  # Only decoding checks types by itself.
+            try:
+                msgspec.convert(getattr(self, name), annotation)
+            except msgspec.ValidationError as error:
+                raise ConfigurationError(
+                    f"Invalid {name} {getattr(self, name)!r}: {error}."
+                ) from None
         for role, name in self.columns.items():
             if role not in ACCOUNT_ROLES + TRANSFER_ROLES + CONTROL_TOTAL_ROLES:
                 roles = ", ".join(ACCOUNT_ROLES + TRANSFER_ROLES + CONTROL_TOTAL_ROLES)
@@ -139,6 +147,12 @@ class TableOptions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
             raise ConfigurationError(
                 f'Unknown encoding "{self.encoding}". Use a name such as utf-8, utf-16 or cp1252.'
             ) from None
+
+
+@cache
+def _list_checked_fields() -> list[tuple[str, object]]:
+    fields = msgspec.structs.fields(TableOptions)
+    return [(each.name, each.type) for each in fields if each.name not in _CHOICES]
 
 
 class InputOptions(TableOptions, frozen=True, kw_only=True):

@@ -37,7 +37,7 @@ from fedspectra.tables.features import list_feature_columns
 from fedspectra.tables.json_file import JsonFile, is_json
 from fedspectra.tables.marker_columns import MARK_WORD
 from fedspectra.tables.parquet_file import ParquetFile, is_parquet
-from fedspectra.tables.parts import Part
+from fedspectra.tables.parts import Part, RequestError
 from fedspectra.tables.source import PARTIAL_ROLES, REQUIRED_ROLES, TableOptions, encode_options
 from fedspectra.tables.text import normalize_value
 
@@ -134,7 +134,7 @@ class Table(TableProbe):
         """The distinct headers of the readable parts with a required column, by normalized name."""
         headers: dict[tuple[str, ...], None] = {}
         for part in self.parts:
-            with suppress(InputError):  # The table's reader reports it.
+            with _skip_invalid_part(part):
                 headers[_read_column_names(part, self._settings)] = None
         required = get_required_names(self.roles, self.options)
         normalized = ({normalize_name(name): name for name in names} for names in headers)
@@ -153,8 +153,14 @@ class Table(TableProbe):
         Most writers omit a key whose value is null. A file may instead have renamed a column, if
         it has an unused key that no part has beside that column. Its reader then reports the
         column as missing, except for a topic's records, which cannot be corrected.
+        A part that is opened without its table's `parts` omits all columns that it must have.
         """
         own_names, omitted = {*map(normalize_name, names)}, dict[str, str]()
+        if not self.parts:
+            roles = [r for r in self.roles if r in REQUIRED_ROLES or self.options.columns.get(r)]
+            required = [self.options.columns.get(r, r) for r in roles if r not in PARTIAL_ROLES]
+            required += list_feature_columns(self.options)
+            return [name for name in required if normalize_name(name) not in own_names]
         for header in self._headers:
             omitted = {key: name for key, name in header.items() if key not in own_names} | omitted
         if not part.has_records:
@@ -293,6 +299,17 @@ def translate_read_errors(part: Part) -> Iterator[None]:
         raise
 
 
+@contextmanager
+def _skip_invalid_part(part: Part) -> Iterator[None]:
+    """Suppress an error that the table's reader reports, but not that of a failed request."""
+    try:
+        with translate_read_errors(part):
+            yield
+    except InputError as error:
+        if isinstance(error, RequestError):
+            raise
+
+
 @dataclass(frozen=True)
 class _Settings:
     """The cache key of a table: what determines how each of its parts is read."""
@@ -307,22 +324,8 @@ class _Settings:
 
     def open_part(self, part: Part) -> OpenPart:
         optional_roles = self.optional_roles + PARTIAL_ROLES
-        table = _ProbedTable(
-            (), self.roles, self.decode_options(), False, optional_roles, self.listed_at
-        )
+        table = Table((), self.roles, self.decode_options(), False, optional_roles, self.listed_at)
         return OpenPart(table, part)
-
-
-class _ProbedTable(Table):
-    """The table of a part that is read by itself, as a probe."""
-
-    def list_omitted_names(self, part: Part, names: Sequence[str]) -> list[str]:
-        """Return the columns that the options require, and that `names` lack."""
-        roles = (r for r in self.roles if r in REQUIRED_ROLES or self.options.columns.get(r))
-        required = [self.options.columns.get(role, role) for role in roles]
-        required += list_feature_columns(self.options)
-        own_names = {*map(normalize_name, names)}
-        return [name for name in required if normalize_name(name) not in own_names]
 
 
 class _FixedFormats(TableProbe):
@@ -346,7 +349,7 @@ def _read_column_names(part: Part, settings: _Settings) -> tuple[str, ...]:
 def _probe_formats(part: Part, settings: _Settings) -> Formats:
     """Return the formats that the first batches of `part` determine, up to an invalid one."""
     formats: Formats = {}
-    with suppress(InputError), translate_read_errors(part):
+    with _skip_invalid_part(part):
         opened = settings.open_part(part)
         for decode in islice(opened.iter_decoders(), _PROBED_BATCH_COUNT):
             context = replace(opened.context, table=_FixedFormats(PROBE_FORMATS.get))
@@ -361,7 +364,7 @@ def _probe_formats(part: Part, settings: _Settings) -> Formats:
 @lru_cache(maxsize=1 << 16)
 def _test_values(part: Part, settings: _Settings, column: str, test: ValueTest) -> bool:
     """Return whether a cell of `column` in `part` passes `test`, and False for an invalid part."""
-    with suppress(InputError, pl.exceptions.PolarsError), translate_read_errors(part):
+    with suppress(pl.exceptions.PolarsError), _skip_invalid_part(part):
         opened = settings.open_part(part)
         name = opened.header.require_column(column, "")
         for decode in opened.iter_decoders([name]):

@@ -2,7 +2,9 @@
 
 from collections.abc import Iterable
 from contextlib import suppress
+from datetime import UTC, datetime
 
+import numpy as np
 import polars as pl
 import pyarrow as pa
 
@@ -17,10 +19,16 @@ from fedspectra.tables.text_times import DATE_PREFIX, parse_text_times
 
 _SAMPLE_SIZE = 1000
 _ID_SAMPLE_SIZE = 64
+_EVENT_YEARS = range(1900, 2075)
 
 
-def convert_timestamps(values: pl.Series, context: FileContext) -> pl.Series:
-    """Return Float64 Unix seconds to the microsecond, or step numbers. An empty cell is NaN."""
+def convert_timestamps(
+    values: pl.Series, context: FileContext, years: range = _EVENT_YEARS
+) -> pl.Series:
+    """Return Float64 Unix seconds to the microsecond, or step numbers. An empty cell is NaN.
+
+    Dates that are mostly outside `years` are refused as those of another calendar.
+    """
     if values.dtype in (pl.Datetime, pl.Date):
         seconds = _convert_datetimes(values)
     elif not is_text(values):
@@ -33,6 +41,7 @@ def convert_timestamps(values: pl.Series, context: FileContext) -> pl.Series:
         return convert_numeric_times(values, context)
     if values.null_count() < len(values):
         context.set_format(get_scale_name(values), "calendar times")
+        _reject_other_calendar(values, seconds, years, context)
     return seconds.alias(values.name)
 
 
@@ -50,6 +59,28 @@ def reject_copied_ids(
         if (is_copy & (numbers >= MIN_CALENDAR_SECONDS)).sum() > len(sample) / 2:
             problem = f"is the row's {ids.name}, not a time. Map another with --column."
             context.reject_values(sample, is_copy, problem)
+
+
+def _reject_other_calendar(
+    values: pl.Series, seconds: pl.Series, years: range, context: FileContext
+) -> None:
+    start, stop = (
+        datetime(year, 1, 1, tzinfo=UTC).timestamp() for year in (years.start, years.stop)
+    )
+    times = seconds.to_numpy()
+    if not (is_outside := (times < start) | (times >= stop)).any():
+        return
+    # A placeholder such as 9999-12-31, 0001-01-01 or 1899-12-30 is at the turn of a year.
+    days = (np.nan_to_num(times) // 86_400 + 2).astype("datetime64[D]")
+    is_date = ~np.isnan(times) & ~(
+        is_outside & ((days - days.astype("datetime64[Y]")).astype(int) <= 3)
+    )
+    if 2 * np.count_nonzero(is_outside & is_date) > np.count_nonzero(is_date):
+        problem = (
+            f"is not in the years {years.start} to {years.stop - 1}. Write the dates in the "
+            "Gregorian calendar."
+        )
+        context.reject_values(values, pl.Series(is_outside & is_date), problem)
 
 
 def _has_dates(values: pl.Series) -> bool:

@@ -126,6 +126,9 @@ def test_dates_without_a_year_give_no_wrong_label_across_new_year(bank):
         ["02-01-2027", "01-02-2027"],
         ["export-12-0", "export-11-3"],
         ["f_0101", "f_1231"],
+        ["labels_0101", "labels_1201"],
+        ["labels_20270105_1300", "labels_20270105_v2"],
+        ["labels_20270105_9731", "labels_20270105_2864"],
     ],
 )
 def test_uncertain_name_that_contradicts_its_arrival_is_a_conflict(bank, names):
@@ -146,7 +149,7 @@ def test_restart_before_the_first_ingest_is_a_conflict(bank):
 
 
 @pytest.mark.parametrize(
-    "numbers", [[2, 1], [10, 2], [5, 3, 4, 2, 1], [*range(12, 0, -1)], [1, *range(3, 13), 2]]
+    "numbers", [[2, 1], [5, 3, 4, 2, 1], [*range(12, 0, -1)], [1, *range(3, 13), 2]]
 )
 def test_late_number_is_no_conflict(bank, numbers):
     files = LabelFiles(bank)
@@ -160,3 +163,33 @@ def test_hours_that_arrive_in_order_can_restore_a_value(bank):
     for hour, label in ((9, 1), (13, 0), (17, 1)):
         files.write_part(f"labels_2027-01-05_{hour:02}.csv", [(2, label)])
         assert not files.check_decided_labels({2: label})
+
+
+@pytest.mark.parametrize("numbers", [[10, 2], [3, 4, 5, 1], [107, 108, 105]])
+def test_counter_that_falls_below_all_its_numbers_is_a_conflict(bank, numbers):
+    files = LabelFiles(bank)
+    for number in numbers:
+        files.deliver_part(f"labels_{number:02}.csv", [(2, int(number != numbers[-1]))])
+    assert files.check_decided_labels({}) == {2}
+
+
+@pytest.mark.parametrize(
+    "times",
+    [
+        [" 12.05.00 AM", " 09.00.00 AM", " 12.05.00 PM", " 01.10.00 PM", " 14.00.00"],
+        [" at 9.15.00\u202fam", " at 12.05.00\u202fpm", " at 1.10.00\u202fpm"],
+        ["_9am", "_11am", "_1pm"],
+        ["_1205AM", "_930AM", "_0110PM"],
+        ["T0230+0200", "T0210+0100", "T0005-0500"],
+    ],
+)
+def test_time_in_a_name_can_have_twelve_hours_or_an_offset(times):
+    names = [f"labels_2026-10-10{time}.csv" for time in times]
+    versions = infer_versions(names, None)
+    assert len({each.series for each in versions.values()}) == 1
+    ordered = [versions[name].version for name in names]
+    assert ordered == sorted({*ordered})
+
+
+def test_monthly_names_are_not_ordered_across_the_end_of_a_year():
+    assert not infer_versions(["labels_1201.csv", "labels_0101.csv"], None)

@@ -83,3 +83,33 @@ def test_delta_table_of_appends_is_read_after_its_log_was_cleaned_up(bank):
     DeltaTable(directory).cleanup_metadata()
     assert not (directory / "_delta_log" / f"{1:020}.json").exists()
     assert bank.store.ingest(replace(bank.source, labels=directory)).labels[2] == 0
+
+
+@pytest.mark.parametrize("is_running", [True, False])
+@pytest.mark.parametrize("keeps_tombstones", [True, False])
+def test_cleanup_of_a_delta_log_does_not_make_a_rewrite_the_latest_append(
+    bank, is_running, keeps_tombstones
+):
+    directory = bank.directory / "labels"
+    source = replace(bank.source, labels=directory)
+    configuration = {"delta.logRetentionDuration": "interval 0 seconds"}
+    if not keeps_tombstones:
+        configuration["delta.deletedFileRetentionDuration"] = "interval 0 seconds"
+
+    def append_labels(keys, label):
+        rows = pl.DataFrame({"account_id": keys}).with_columns(label=pl.lit(label, pl.Int64))
+        write_deltalake(directory, rows, mode="append", configuration=configuration)
+        if is_running:
+            bank.store.ingest(source)
+
+    for keys, label in [([2, 4], 1), ([2], 0), ([6], 1), ([6], 0), ([6], 1)]:
+        append_labels(keys, label)
+    DeltaTable(directory).delete("account_id = 4")
+    append_labels([8, 10], 0)
+    DeltaTable(directory).create_checkpoint()
+    DeltaTable(directory).cleanup_metadata()
+    DeltaTable(directory).delete("account_id = 8")
+    labels = bank.store.ingest(source).labels
+    assert labels[[2, 6]].tolist() == ([0, 1] if is_running else [-1, -1])
+    conflicts = bank.store.get_latest().storage.layout.get_orders()["labels"].conflict_messages
+    assert conflicts

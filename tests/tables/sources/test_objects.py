@@ -1,6 +1,7 @@
 """Tables in a SeaweedFS server's S3 bucket."""
 
 import os
+import socket
 import uuid
 from contextlib import suppress
 from unittest.mock import Mock
@@ -15,7 +16,7 @@ from fedspectra.client.config import load_client_config
 from fedspectra.graph.store import GraphStore
 from fedspectra.protocol.errors import InputError
 from fedspectra.tables import list_location, list_parts, parse_url
-from fedspectra.tables.sources import objects
+from fedspectra.tables.sources import iceberg, objects
 from tests.support.guides import ingest_documented_source
 from tests.support.tables.servers import find_free_ports, run_seaweedfs
 
@@ -227,3 +228,39 @@ def test_documented_example_of_iceberg(tmp_path, create_iceberg_table):
         replacements[f"lake/fraud.{name}"] = url.remainder
     graph = ingest_documented_source("iceberg", tmp_path, replacements)
     assert (graph.account_count, graph.transfer_count) == (2, 1)
+
+
+def test_silent_iceberg_catalog_is_reported(monkeypatch):
+    monkeypatch.setattr(iceberg, "_CATALOG_TIMEOUT", 0.2)
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        uri = f"http://127.0.0.1:{listener.getsockname()[1]}"
+        with pytest.raises(InputError, match="has not answered"):
+            list_parts(parse_url(f"iceberg://lake/fraud.payments?uri={uri}"))
+
+
+def ingest_and_compact(bank):
+    """Ingest a Delta table of 6 transfers, and then compact its second partition."""
+    url, options = f"s3://{bank.prefix}/transfers", {"allow_http": "true"}
+    for day in (1, 1, 2):
+        rows = pl.DataFrame({"src": [1, 2], "dst": 1, "day": 3 - day})
+        write_deltalake(url, rows, mode="append", partition_by="day", storage_options=options)
+    bank.ingest()
+    DeltaTable(url, storage_options=options).optimize.compact()
+
+
+def test_outage_after_a_compaction_keeps_the_rows_of_the_replaced_files(bank, monkeypatch):
+    ingest_and_compact(bank)
+    with monkeypatch.context() as patch, suppress(InputError):
+        patch.setattr(objects.dataset, "ParquetFileFormat", Mock(side_effect=OSError("timeout")))
+        bank.ingest()
+    assert bank.store.get_latest().transfer_count == 6
+    assert "cannot read the object" in bank.store.read_problems()[0].message
+    assert (bank.ingest().transfer_count, bank.store.read_problems()) == (6, ())
+
+
+def test_compaction_does_not_renew_the_age_of_the_data(bank, monkeypatch):
+    ingest_and_compact(bank)
+    delivered_at = bank.store.find_delivery_time()
+    monkeypatch.setattr(objects.ObjectPart, "read_write_time", lambda _: float("inf"))
+    assert bank.ingest().transfer_count == 6
+    assert bank.store.find_delivery_time() == delivered_at

@@ -185,6 +185,13 @@ class IngestPlan:
         if invalid and change.copied and not change.is_continued and is_merged(self.source, table):
             # The stored rows of the invalid part cannot be separated from those that are replaced.
             return replace(self.invalid_parts[invalid[0]], path=None)
+        listed_keys = {part.key for part in parts} if invalid else ()
+        if invalid and any(old.row_count and old.key not in listed_keys for old in change.expired):
+            # A new file that cannot be read may have the rows of the files that are gone.
+            for part in invalid:
+                is_unreadable = self.invalid_parts[part].cause == "unreadable"
+                if part.is_rewrite or (is_unreadable and (part.is_remote or not change.kept)):
+                    return replace(self.invalid_parts[part], path=None)
         if invalid and table == "transfers" and _mixes_exports(change):
             return replace(self.invalid_parts[invalid[0]], path=None)
         if invalid and self.ingested.transfers and self._is_stale(table):

@@ -270,6 +270,8 @@ class TableReader:
         elif self._name == "accounts":
             self._sub_accounts.add_account_formats(formats)
         delivered_at = self._delivery_times.get((name, part.revision))
+        if delivered_at is None and part.is_compaction:
+            delivered_at = max(self._delivery_times.values(), default=None)
         if delivered_at is None:
             delivered_at = min(time.time(), part.read_write_time())
         self._added.append(

@@ -198,6 +198,8 @@ class RowHistory:
             old = old or by_name.pop(position.name, None)
             first_arrival = old.position.first_arrival if old else arrival
             position = position._replace(first_arrival=first_arrival)
+            if old and old.position.is_append:
+                position = position._replace(is_rewrite=False, is_append=True)
             parts.append(
                 SavedPart(old.number if old else number, part.key, part.revision, position)
             )

@@ -71,14 +71,23 @@ _DATE_PATTERNS = [
     ]
     for formats, suffix in ((_DAY_FORMATS, _TIME), (_SHORT_FORMATS, ""))
 ]
+_TWELVE_HOUR_TIME = re.compile(
+    r"[-_,.t\s]*(at[-_\s])?(?P<hour>\d\d??)(?P<rest>([-:_.h]?\d\d){0,2}([-_.]?\d{3})?)"
+    r"[-_.\s]?(?P<half>[ap])\.?m\.?(?![a-z])"
+)
+_VALID_TIME = re.compile(r"([01]\d|2[0-4])[0-5]\d[0-5]\d")
+_UTC_OFFSET = re.compile(
+    r"(?P<hours>[_ ]?\+[01]\d|-(0[3-9]|1[0-2]))[:_.-]?(?P<minutes>00|30|45)(?!\d)"
+)
+"""After a minus sign, other digits are more likely a shard's number."""
 _WEEK_OR_QUARTER = re.compile(r"(?<!\d)20(\d\d)[-_]?[wq](\d\d?)(?!\d)")
 _UNIX_TIME = re.compile(r"[12]\d{9}(\d{3}){0,3}")
 _MAX_MEAN_STEP = 1000
 """Numbers that are further apart on average are random, not those of a counter."""
 _CYCLE_LENGTHS = (12, 24, 31, 53, 60, 99, 366, 999, 9999)
 """The highest values of calendar fields, and of counters with a fixed width."""
-_MIN_CYCLE_SPAN = 6
-"""That of the days of a week. A file that is fewer numbers behind is late."""
+_MIN_RESTART_FALL = 2
+"""Two files that swap their arrivals are no restart."""
 _MIN_RESTART_GAP = 10
 _VERSIONS_PER_LATE_FILE = 8
 """A series with more late files than one in this many arrives in no order that shows a restart."""
@@ -116,6 +125,8 @@ class _ParsedName(NamedTuple):
     prefix: Version = ()
     suffix: Version = ()
     """The other numbers before and after the date, without those that are marked as a shard's."""
+    utc_offset: int = 0
+    """That of `time`, in minutes."""
 
 
 def infer_versions(names: Iterable[str], date_order: DateOrder | None) -> dict[str, NameVersion]:
@@ -141,12 +152,12 @@ def infer_readings(
     results = {}
     for family, group in _group_names(names).items():
         kinds = set.intersection(*({*each.readings} for each in group.values())) - {"number"}
-        calendar_order = _find_calendar_order({each.digits for each in group.values()})
+        calendar_orders = _find_calendar_orders({each.digits for each in group.values()})
         for name, parsed in group.items():
             if name in versions:
                 starts = [versions[name].version]
-            elif calendar_order:
-                starts = [(calendar_order.index(parsed.digits),)]
+            elif calendar_orders:
+                starts = [(order.index(parsed.digits),) for order in calendar_orders]
             elif parsed.readings:
                 starts = [(parsed.readings[kind],) for kind in sorted(kinds)]
             else:
@@ -166,9 +177,8 @@ def find_restart(arrivals: Mapping[int, int]) -> int | None:
     lowest, highest = numbers[0], numbers[-1]
     steps = [*pairwise(numbers)]
     late_numbers = [low for low, high in steps if arrivals[low] > arrivals[high]]
-    min_span = _MIN_CYCLE_SPAN if lowest <= 1 else max(lowest, _MIN_RESTART_GAP)
     max_late_count = 1 + len(numbers) // _VERSIONS_PER_LATE_FILE
-    if highest - lowest >= min_span and len(late_numbers) <= max_late_count:
+    if highest - lowest >= _MIN_RESTART_FALL and len(late_numbers) <= max_late_count:
         for last in reversed(late_numbers):
             restart = min(arrivals[number] for number in numbers if number <= last)
             if all(arrivals[number] <= restart for number in numbers if number > last):
@@ -198,19 +208,32 @@ def _order_series(names: list[_ParsedName], date_order: DateOrder | None) -> lis
         return []
     numbers = readings[0]
     if kinds == {"number"}:
-        calendar_order = _find_calendar_order({name.digits for name in names})
-        if calendar_order != sorted(calendar_order):
+        calendar_orders = _find_calendar_orders({name.digits for name in names})
+        if any(order != sorted(order) for order in calendar_orders):
             return []
         is_counter = max(numbers) - min(numbers) <= _MAX_MEAN_STEP * len(names)
         is_time = all(_UNIX_TIME.fullmatch(str(number)) for number in numbers)
         return [(number,) for number in numbers] if is_counter or is_time else []
-    return list(zip(numbers, _read_times(names), strict=True))
+    if (times := _read_times(names)) is None:
+        return [(number, 0) for number in numbers]
+    offsets = (name.utc_offset for name in names)
+    return [*map(_convert_to_utc, numbers, times, offsets)]
 
 
-def _find_calendar_order(numbers: set[str]) -> list[str]:
-    """Return `numbers` in their order as MMDD or DDMM dates, or none unless all are such dates.
+def _convert_to_utc(day: int, time: int, utc_offset: int) -> Version:
+    """Return the ordinal `day` and the HHMMSSmmm `time`, less `utc_offset` minutes."""
+    if not utc_offset:
+        return day, time
+    (hour, minute), milliseconds = divmod(time // 10**5, 100), time % 10**5
+    days, minutes = divmod(60 * hour + minute - utc_offset, 24 * 60)
+    return day + days, (minutes // 60 * 100 + minutes % 60) * 10**5 + milliseconds
 
-    The format and the first date are those that give the series the shortest duration.
+
+def _find_calendar_orders(numbers: set[str]) -> list[list[str]]:
+    """Return the orders of `numbers` as MMDD or DDMM dates, or none unless all are such dates.
+
+    The format and the first date are those that give the series the shortest duration. So is
+    another choice with a file every month for under half a year, unless the first is daily.
     """
     if {*map(len, numbers)} != {4}:
         return []
@@ -226,22 +249,33 @@ def _find_calendar_order(numbers: set[str]) -> list[str]:
                 duration = (dates[index - 1][0] - first_date).days % 366
                 rotated = ordered[index:] + ordered[:index]
                 candidates.append((duration, rotated != numeric_order, rotated))
-    return min(candidates)[2] if candidates else []
+    shortest = sorted(candidates)[:1]
+    if shortest and shortest[0][0] >= len(numbers):
+        shortest += (each for each in candidates if each[0] <= 31 * (len(numbers) - 1) < 183)
+    return [[*order] for order in dict.fromkeys(tuple(order) for _, _, order in shortest)]
 
 
-def _read_times(names: list[_ParsedName]) -> list[int]:
-    """Return each name's time of day as HHMMSSmmm, or zeros if those digits are shard numbers.
+def _read_times(names: list[_ParsedName]) -> list[int] | None:
+    """Return each name's time of day or revision as HHMMSSmmm, or None if those have no order.
 
-    Shard numbers are consecutive, and have no separator or marker of a time.
+    Shard numbers are consecutive, and have no separator or marker of a time. Other digits that are
+    no valid time can be random, and a revision does not compare with a time of its day.
     """
+    days = [max(name.readings.values()) for name in names]
     plain_numbers = sorted(
-        (max(name.readings.values()), int(match[1]))
-        for name in names
+        (day, int(match[1]))
+        for day, name in zip(days, names, strict=True)
         if (match := re.fullmatch(r"[-_. ](00\d+)", name.time))
     )
     if any(later == (day, number + 1) for (day, number), later in pairwise(plain_numbers)):
-        return [0] * len(names)
-    return [int(re.sub(r"\D", "", name.time).zfill(2).ljust(9, "0")) for name in names]
+        return None
+    digits = [re.sub(r"\D", "", name.time).zfill(2).ljust(9, "0") for name in names]
+    kinds = {(day, "v" in name.time) for day, name in zip(days, names, strict=True) if name.time}
+    are_valid = all(
+        "v" in name.time or _VALID_TIME.match(each)
+        for name, each in zip(names, digits, strict=True)
+    )
+    return [*map(int, digits)] if are_valid and len(kinds) == len(dict(kinds)) else None
 
 
 @lru_cache(maxsize=1 << 16)
@@ -252,12 +286,21 @@ def _parse_name(name: str) -> _ParsedName | None:
         if dates := [*_iter_dates(text, patterns)]:
             first = min((match for _, match, _ in dates), key=lambda m: (m.start(), -m.end()))
             readings = {order: day for order, match, day in dates if match.span() == first.span()}
-            series = text[: first.start()] + _MARK + text[first.end() :]
+            time, stop = first.groupdict().get("time") or "", first.end()
+            end = first.start("time") if time else stop
+            if clock := _TWELVE_HOUR_TIME.match(text, end):
+                hour = int(clock["hour"]) % 12 + 12 * (clock["half"] == "p")
+                time = f"t{hour:02}{clock['rest']}"
+                text, stop = text[:end] + time + text[clock.end() :], end + len(time)
+            zone = _UTC_OFFSET.match(text, stop) if len(time) > 4 else None
+            hours = zone["hours"].lstrip("_ ") if zone else "+0"
+            offset = 60 * int(hours) + int(hours[0] + zone["minutes"]) if zone else 0
+            series = text[: first.start()] + _MARK + text[zone.end() if zone else stop :]
             series = re.sub(r"[-_. ]*\d+|[-_. ]+$", "", _SHARD_NUMBER.sub("", series))
-            time = first.groupdict().get("time") or ""
-            end = first.start("time") if time else first.end()
             prefix, suffix = _list_numbers(text[: first.start()]), _list_numbers(text[end:])
-            return _ParsedName(series, readings, time, prefix=prefix, suffix=suffix)
+            return _ParsedName(
+                series, readings, time, prefix=prefix, suffix=suffix, utc_offset=offset
+            )
         text = _SHARD_NUMBER.sub("", text)
     # Spark, Iceberg and PyArrow put the numbers of tasks and attempts beside the UUID of a write.
     text = re.sub(r"(?<![^/])[-_.\d]+\*|\*[^/]*", "*", text)

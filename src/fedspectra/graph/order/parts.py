@@ -36,6 +36,8 @@ class PartPosition(NamedTuple):
     """Both are those of `Part`."""
     first_arrival: int = 0
     """The number of the ingest that first read a file with this name."""
+    is_append: bool = False
+    """Whether a table log has shown it to be no rewrite. That outlasts the log's cleanup."""
 
 
 class PartOrder(NamedTuple):
@@ -79,7 +81,9 @@ class OrderRules(msgspec.Struct, frozen=True):
         return cls(get_declarations(source, table), source.date_order, find_root(source, table))
 
     def locate_part(self, part: Part) -> PartPosition:
-        return PartPosition(get_matched_name(part, self.root), part.sequence, part.is_rewrite)
+        name = get_matched_name(part, self.root)
+        is_append = part.sequence is not None and not part.is_rewrite
+        return PartPosition(name, part.sequence, part.is_rewrite, is_append=is_append)
 
     def order_parts(self, positions: Sequence[PartPosition]) -> list[PartOrder]:
         """Return the order of each of a table's parts, which are at `positions`."""

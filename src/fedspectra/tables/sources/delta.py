@@ -1,5 +1,6 @@
 """Lists the files of a Delta table's current version, with their deleted rows and column names."""
 
+import math
 import os
 import re
 from concurrent.futures import ThreadPoolExecutor
@@ -11,6 +12,7 @@ from urllib.parse import unquote
 import msgspec
 import numpy as np
 import pyarrow as pa
+import pyarrow.parquet
 from msgspec.structs import replace
 
 from fedspectra.protocol.errors import InputError
@@ -19,6 +21,9 @@ from fedspectra.tables.sources.directories import Directory, RefusedPart
 from fedspectra.tables.urls import normalize_file_uri
 
 _COMMIT_NAME = re.compile(r"\d{20}\.json")
+_CHECKPOINT_NAME = re.compile(r"\d{20}\.checkpoint\.parquet")
+_TOMBSTONE_RETENTION_SECONDS = 6 * 86_400
+"""A day less than Delta's default, because the times come from several clocks."""
 _REQUEST_THREAD_COUNT = 16
 _MISSING_FILE = (
     "the Delta table's log lists this file, but it is missing. Copy the whole table again, or "
@@ -34,6 +39,8 @@ class _DataFile(NamedTuple):
     """Its `modificationTime` in the log, in Unix milliseconds."""
     columns: Partition
     projection: Projection | None
+    has_default_retention: bool
+    """Whether the table keeps its tombstones for `_TOMBSTONE_RETENTION_SECONDS`."""
 
 
 class _Origin(NamedTuple):
@@ -64,10 +71,9 @@ def list_delta_parts(
     "year=2026/", which names values of the first partition columns.
     """
     depth, log_files = subpath.count("/"), log.list_entries().files
-    data_files = _read_snapshot(
-        directory.list_ancestors()[depth].name, frozenset(log_files.values())
-    )
-    commits = _read_commits(frozenset(log_files.values()))
+    logs = frozenset(log_files.values())
+    data_files = _read_snapshot(directory.list_ancestors()[depth].name, logs)
+    commits = _read_commits(logs)
     parts = []
     for file in data_files:
         if not file.path.startswith(subpath):
@@ -76,7 +82,9 @@ def list_delta_parts(
         name = file.path if is_absolute else f"{directory.name}/{file.path.removeprefix(subpath)}"
         if (part := directory.describe_file(name, file.size)).size < 0:
             part = RefusedPart(part.name, file.size, part.revision, message=_MISSING_FILE)
-        origin = commits.get(file.path, _Origin(file.logged_at))
+        if (origin := commits.get(file.path)) is None:  # Its commit has been cleaned up.
+            is_append = file.has_default_retention and file.logged_at > _find_append_start(logs)
+            origin = _Origin(file.logged_at, is_rewrite=not is_append)
         part = replace(part, partition=partition + file.columns[depth:], **origin._asdict())
         parts.append(part.with_projection(file.projection))
     return parts
@@ -128,6 +136,7 @@ def _read_snapshot(table_name: str, log_files: frozenset[Part]) -> list[_DataFil
                 action["modification_time"],
                 columns + null_columns,
                 projection,
+                "delta.deletedFileRetentionDuration" not in metadata.configuration,
             )
         )
     return files
@@ -159,6 +168,31 @@ def _read_commits(log_files: frozenset[Part]) -> dict[str, _Origin]:
             for path, action in added.items():
                 positions.setdefault(path, _Origin(sequence, is_rewrite, not action.data_change))
     return positions
+
+
+@lru_cache(maxsize=8)
+def _find_append_start(log_files: frozenset[Part]) -> float:
+    """Return the Unix milliseconds since which all cleaned-up commits were appends, or infinity.
+
+    A checkpoint does not say how a file was added, but it has a tombstone for each recently
+    removed one.
+    """
+    files = {part.relative_name: part for part in log_files}
+    first = min((int(name[:20]) for name in files if _COMMIT_NAME.fullmatch(name)), default=None)
+    names = [name for name in files if _CHECKPOINT_NAME.fullmatch(name)]
+    if first is None or not (names := [name for name in names if int(name[:20]) >= first - 1]):
+        return math.inf
+    checkpoint = files[min(names)]
+    try:
+        file = pyarrow.parquet.ParquetFile(checkpoint.open())
+        actions = file.read(["remove.path", "sidecar.path"], use_threads=False).flatten()
+    except pa.ArrowInvalid:
+        return math.inf
+    if "remove.path" not in actions.column_names or any(
+        column.null_count < len(column) for column in actions.columns
+    ):
+        return math.inf
+    return 1000 * (checkpoint.read_write_time() - _TOMBSTONE_RETENTION_SECONDS)
 
 
 @lru_cache(maxsize=1 << 16)

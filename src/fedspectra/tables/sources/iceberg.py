@@ -1,5 +1,7 @@
 """An Iceberg table, whose current snapshot comes from its catalog."""
 
+import threading
+from concurrent.futures import Future, wait
 from functools import lru_cache
 from operator import attrgetter
 from typing import NamedTuple
@@ -17,6 +19,8 @@ from fedspectra.tables.parts import Listing, Part, Projection
 from fedspectra.tables.sources.files import stat_part
 from fedspectra.tables.sources.objects import ObjectDirectory
 from fedspectra.tables.urls import Url, list_secrets, normalize_file_uri
+
+_CATALOG_TIMEOUT = 30.0
 
 
 class _DataFile(NamedTuple):
@@ -44,8 +48,7 @@ class IcebergSource:
 
     def list_parts(self) -> Listing:
         try:
-            catalog = _open_catalog(self._catalog_name, **self._properties)
-            table = catalog.load_table(self._table_name)
+            table = self._load_table()
             files = self._list_files(table)
         except InputError:
             raise
@@ -86,6 +89,23 @@ class IcebergSource:
             )
             parts.append(part.with_projection(projection))
         return Listing(parts)
+
+    def _load_table(self) -> Table:
+        """Ask the catalog on a thread that can be abandoned, as PyIceberg sets no timeout."""
+        result: Future[Table] = Future()
+
+        def load_table() -> None:
+            try:
+                catalog = _open_catalog(self._catalog_name, **self._properties)
+                result.set_result(catalog.load_table(self._table_name))
+            except BaseException as error:
+                result.set_exception(error)
+
+        threading.Thread(target=load_table, name="catalog", daemon=True).start()
+        if not wait([result], _CATALOG_TIMEOUT).done:
+            _open_catalog.cache_clear()  # The next attempt gets new connections.
+            raise TimeoutError(f"the catalog has not answered for {_CATALOG_TIMEOUT:g} s")
+        return result.result()
 
     def _list_configured_secrets(self) -> list[str]:
         """Return the secrets among the catalog's properties in PyIceberg's file and variables."""

@@ -14,7 +14,7 @@ import pyarrow as pa
 from pyarrow import dataset, fs
 
 from fedspectra.protocol.errors import IncompleteFileError, InputError
-from fedspectra.tables.parts import Listing, Part
+from fedspectra.tables.parts import Listing, Part, RequestError
 from fedspectra.tables.source import TableOptions
 from fedspectra.tables.sources.directories import Directory, Entries
 from fedspectra.tables.sources.selection import list_directory
@@ -153,7 +153,8 @@ class ObjectPart(Part, frozen=True):
         try:
             yield
         except OSError as error:
-            raise InputError(f"{self.name}: cannot read the object ({error}).") from error
+            error_type = InputError if isinstance(error, FileNotFoundError) else RequestError
+            raise error_type(f"{self.name}: cannot read the object ({error}).") from error
 
 
 class _DownloadCache:
