@@ -53,7 +53,7 @@ def _find_structural_defect(network: Network) -> str | None:
 
 def _find_behavioural_defect(network: Network, copy: Network, shape: NetworkShape) -> str | None:
     """Return what is wrong with `network`, given another instance `copy` of its architecture."""
-    subgraph = _create_subgraph(shape, network.hop_count)
+    subgraph = create_test_subgraph(shape, network.hop_count)
 
     def compute_logits(instance: Network, start: int = 0, stop: int = _NODE_COUNT) -> Tensor:
         return apply_network(instance, subgraph.select_accounts(np.arange(start, stop)))
@@ -91,7 +91,8 @@ def _find_behavioural_defect(network: Network, copy: Network, shape: NetworkShap
     return None
 
 
-def _create_subgraph(shape: NetworkShape, hop_count: int) -> Subgraph:
+def create_test_subgraph(shape: NetworkShape, hop_count: int) -> Subgraph:
+    """Return six accounts with random inputs. The edges depend only on the edge input size."""
     generator, offsets = np.random.default_rng(0), np.cumsum([0, *_SEGMENT_SIZES])
     hop = Hop(
         np.arange(_NODE_COUNT),

@@ -2,6 +2,7 @@
 
 from msgspec.structs import replace
 
+from fedspectra.learning.conversion_check import can_convert_network
 from fedspectra.learning.inputs.builder import get_network_shape
 from fedspectra.learning.model import construct_model, create_initial_parameters
 from fedspectra.protocol.model import ModelSpec
@@ -14,10 +15,13 @@ _LINK_INPUT_AXES = {"link_head.hidden.weight": 1}
 def plan_initialization(source: ModelSpec, target: ModelSpec) -> Initialization:
     """Return how `target` starts from `source`, or raise `ConfigurationError` if it is unfit.
 
-    The network is kept if only the features change. The link head is always kept.
+    The network is kept if only the features change and `can_convert_network`. Otherwise it counts
+    as a new one. The link head is always kept.
     """
     tensors = create_initial_parameters(target, seed=0)
     node_axes = _find_node_input_axes(source, target) if source.has_same_network(target) else None
+    if node_axes is not None and not can_convert_network(source, node_axes):
+        node_axes = None
     kept_prefixes = ["link_head."]
     if source.class_count == target.class_count:
         kept_prefixes.append("prior.log_pseudo_counts")
@@ -30,6 +34,7 @@ def plan_initialization(source: ModelSpec, target: ModelSpec) -> Initialization:
         copied_names=tuple(sorted(kept_names - {*(node_axes or ()), *_LINK_INPUT_AXES})),
         node_input_axes=node_axes or {},
         link_input_axes=_LINK_INPUT_AXES,
+        is_new_network=node_axes is None and source.has_same_network(target),
     )
 
 

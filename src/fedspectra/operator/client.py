@@ -2,6 +2,7 @@
 
 import asyncio
 import base64
+import logging
 import secrets
 import time
 from collections.abc import Mapping, Sequence
@@ -44,6 +45,8 @@ from fedspectra.protocol.wire import (
     decode_reply,
 )
 from fedspectra.transport import Transport
+
+logger = logging.getLogger(__name__)
 
 Reply = TypeVar("Reply")
 
@@ -265,6 +268,12 @@ class OperatorClient:
             from fedspectra.learning.initialization import plan_initialization  # Loads PyTorch.
 
             initialization = plan_initialization(current.model, policy.model)
+            if initialization.is_new_network:
+                logger.warning(
+                    "Architecture %r cannot keep its weights under other features, so the new "
+                    "model starts untrained. Banks keep their scores until it passes their gate.",
+                    policy.model.architecture,
+                )
             change = msgspec.structs.replace(change, initialization=initialization)
         return await self._request_json("PUT", "/v1/policy", int, change)
 
