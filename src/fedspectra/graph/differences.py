@@ -2,6 +2,7 @@
 
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
@@ -72,21 +73,43 @@ def find_changed_nodes(graph: Graph, earlier: Graph) -> UInt32Array:
     the parts that are not in both graphs are read.
     """
     has_same_indices = has_same_node_indices(graph, earlier)
-
-    def convert_nodes(nodes: UInt32Array, source: Graph) -> UInt32Array:
-        """Return the indices in `graph` of the `nodes` of `source`. A missing one is the count."""
-        if has_same_indices or source is graph:
-            return np.require(nodes, requirements="W")
-        found = graph.find_nodes(source.node_keys[nodes]).view(np.uint32)
-        return np.minimum(found, np.uint32(graph.node_count))
-
+    convert_nodes = partial(_convert_nodes, graph, has_same_indices)
     if changes := graph.list_changed_transfers(earlier):
         changed = [
             np.require(n, requirements="W") for each in changes for n in (each.src, each.dst)
         ]
     else:
         changed = [_compare_transfers(graph, earlier, convert_nodes)]
-    changed += [
+    changed += _list_changed_account_nodes(graph, earlier, convert_nodes)
+    if has_same_indices:
+        changed.append(np.arange(earlier.node_count, graph.node_count, dtype=np.uint32))
+    nodes = list_distinct_nodes(changed, graph.node_count + 1)
+    return nodes[nodes < graph.node_count]
+
+
+def find_changed_account_nodes(graph: Graph, earlier: Graph) -> UInt32Array:
+    """Return those of `find_changed_nodes` whose account is new, gone, or has other values.
+
+    The graphs must have the same node indices.
+    """
+    changed = _list_changed_account_nodes(graph, earlier, partial(_convert_nodes, graph, True))
+    return list_distinct_nodes(changed, graph.node_count)
+
+
+def _convert_nodes(
+    graph: Graph, has_same_indices: bool, nodes: UInt32Array, source: Graph
+) -> UInt32Array:
+    """Return the indices in `graph` of the `nodes` of `source`. A missing one is the count."""
+    if has_same_indices or source is graph:
+        return np.require(nodes, requirements="W")
+    found = graph.find_nodes(source.node_keys[nodes]).view(np.uint32)
+    return np.minimum(found, np.uint32(graph.node_count))
+
+
+def _list_changed_account_nodes(
+    graph: Graph, earlier: Graph, convert_nodes: Callable[[UInt32Array, Graph], UInt32Array]
+) -> list[UInt32Array]:
+    changed = [
         graph.account_nodes[find_changed_accounts(graph, earlier)],
         # Unlike another unlabelled account, an undecided one never counts as legitimate.
         np.setxor1d(
@@ -94,13 +117,10 @@ def find_changed_nodes(graph: Graph, earlier: Graph) -> UInt32Array:
             convert_nodes(earlier.account_nodes[earlier.undecided_accounts], earlier),
         ),
     ]
-    if has_same_indices:
-        changed.append(np.arange(earlier.node_count, graph.node_count, dtype=np.uint32))
     if graph.storage.layout.accounts.nodes.name != earlier.storage.layout.accounts.nodes.name:
         nodes = convert_nodes(earlier.account_nodes, earlier)
         changed.append(nodes[graph.account_rows.take(nodes, mode="clip") < 0])
-    nodes = list_distinct_nodes(changed, graph.node_count + 1)
-    return nodes[nodes < graph.node_count]
+    return changed
 
 
 def find_changed_accounts(graph: Graph, earlier: Graph) -> Int64Array:

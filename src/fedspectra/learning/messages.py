@@ -163,6 +163,12 @@ class MessageTable:
             self._describe_nodes(changed_nodes)
         return True
 
+    def discard_messages(self, nodes: UInt32Array) -> UInt32Array:
+        """Discard the messages of `nodes`, and return those of them that had one."""
+        nodes = nodes[self._revisions[nodes] > 0] if self.keeps_messages else nodes[:0]
+        self._revisions[nodes] = 0
+        return nodes
+
     def fill_partner_records(self, is_interrupted: Callable[[], bool]) -> None:
         """Describe the next nodes as partners. After the last step, encoding is faster."""
         tables, records = self._builder.tables, self._partner_records

@@ -3,12 +3,14 @@
 from dataclasses import replace
 
 import numpy as np
+import polars as pl
 import pytest
 
 from fedspectra.client.scoring.epochs import EpochStore
 from fedspectra.client.scoring.gate import VersionGate
 from fedspectra.client.serving import keeper
 from fedspectra.client.serving.state import StateFollower
+from fedspectra.learning.epoch import Epoch
 from fedspectra.learning.inputs.sampling import NO_NODE
 from fedspectra.learning.payments import Payments
 from fedspectra.system import memory_limit
@@ -89,6 +91,31 @@ def test_changed_nodes_are_encoded_again_and_an_old_table_is_replaced(bank, serv
     monkeypatch.setattr(keeper, "_MAX_TABLE_AGE", 0)
     state = server.complete_messages()
     np.testing.assert_allclose(predict_scores(state), predict_scores(server.latest), 1e-5)
+
+
+@pytest.mark.parametrize("changed_count", [3, 300])
+@pytest.mark.parametrize("change", ["label", "feature", "burst"])
+def test_scores_two_hops_from_a_changed_account_are_exact_at_once(
+    bank, server, monkeypatch, change, changed_count
+):
+    monkeypatch.setattr(Epoch, "is_valid_for", lambda *_: True)
+    earlier = server.complete_messages().predictor.messages
+    accounts = bank.accounts.filter(label=0).head(changed_count)
+    if change == "burst":
+        rows = accounts.select(src="account_id", dst=pl.col("account_id").reverse())
+        rows = rows.join(bank.transfers.tail(300).drop("src", "dst"), how="cross")
+        bank.deliver_part("transfers", rows.cast(bank.transfers.schema))
+    elif change == "label":
+        bank.deliver_part("labels", accounts.select("account_id", label=1))
+    else:
+        bank.deliver_part("accounts", accounts.with_columns(pl.col("risk") + 5))
+
+    for advance in (server.take_step, server.complete_messages):
+        state = advance()
+        np.testing.assert_allclose(predict_scores(state), predict_scores(server.latest), 1e-5)
+
+    assert state.predictor.messages.records is earlier.records
+    assert count_messages(state) == state.graph.node_count
 
 
 def test_later_version_applies_with_its_messages_and_new_parts_meanwhile(bank, server):

@@ -11,7 +11,13 @@ import numpy as np
 from fedspectra.arrays import UInt32Array
 from fedspectra.client.scoring.scorer import AccountScorer
 from fedspectra.client.serving.state import ServingState
-from fedspectra.graph.differences import find_changed_nodes, has_same_node_indices
+from fedspectra.graph.differences import (
+    find_changed_account_nodes,
+    find_changed_nodes,
+    has_same_node_indices,
+)
+from fedspectra.graph.index.node_set import list_distinct_nodes
+from fedspectra.graph.version import Graph
 from fedspectra.kernels.threads import get_thread_count, limit_threads
 from fedspectra.learning.messages import MessageTable
 from fedspectra.learning.payments import PaymentPredictor
@@ -23,6 +29,8 @@ _STEP_NODE_COUNT, _STEP_SECONDS = 1 << 16, 0.1
 _CORE_SHARE = 1 / 4
 _MAX_TABLE_AGE = 600.0
 """Seconds after which the table of an unchanged epoch is replaced, if the graph has changed."""
+_MAX_DEGREE_FACTOR = 2
+"""A larger change of a node's degree outdates its partners' messages. journal/kept-messages.md"""
 
 
 class _EpochMessages:
@@ -34,8 +42,13 @@ class _EpochMessages:
         self.pending_nodes = np.arange(state.graph.node_count, dtype=np.uint32)
         self._set_state(state, state.scorer)
 
-    def advance_graph(self, latest: ServingState, changed_nodes: UInt32Array) -> bool:
-        """Continue with the graph of `latest`, or return False if that needs a new table."""
+    def advance_graph(
+        self, latest: ServingState, changed_nodes: UInt32Array, partners: UInt32Array
+    ) -> bool:
+        """Continue with the graph of `latest`, or return False if that needs a new table.
+
+        The messages of `changed_nodes` and `partners` are outdated, and the first are more urgent.
+        """
         earlier, examples = self.state.scorer, latest.scorer.examples
         scorer = latest.scorer
         if scorer.epoch is not earlier.epoch:
@@ -44,7 +57,9 @@ class _EpochMessages:
             )
         if not self.table.advance_graph(scorer.predictor, changed_nodes):
             return False
-        self.pending_nodes = np.append(changed_nodes, self.pending_nodes)
+        # A partner without a message is pending already, which bounds `pending_nodes`.
+        partners = self.table.discard_messages(partners)
+        self.pending_nodes = np.concatenate((changed_nodes, partners, self.pending_nodes))
         self._set_state(latest, scorer)
         return True
 
@@ -111,9 +126,10 @@ class MessageKeeper:
         tables = [each and each.may_replace(latest) and each for each in (self._active, self._next)]
         self._active = self._next = None
         if earlier and any(tables) and has_same_node_indices(graph, earlier.graph):
-            nodes = find_changed_nodes(graph, earlier.graph)
+            nodes, partners = _find_outdated_nodes(graph, earlier.graph)
             self._active, self._next = (
-                each if each and each.advance_graph(latest, nodes) else None for each in tables
+                each if each and each.advance_graph(latest, nodes, partners) else None
+                for each in tables
             )
 
     def _take_step(self, latest: ServingState) -> None:
@@ -139,3 +155,24 @@ class MessageKeeper:
             and latest.predictor.weights is not None
             and graph.has_spare_memory(_BYTES_PER_NODE * graph.node_count)
         )
+
+
+def _find_outdated_nodes(graph: Graph, earlier: Graph) -> tuple[UInt32Array, UInt32Array]:
+    """Return the nodes that differ from `earlier`, and the partners whose messages show that.
+
+    A message reads the label, the features and the degrees of each partner of its node.
+    """
+    nodes = find_changed_nodes(graph, earlier)
+    known = nodes[nodes < earlier.node_count]  # Every partner of a new node is among `nodes`.
+    sources = [find_changed_account_nodes(graph, earlier)]
+    for degrees in ((graph.out_degree, earlier.out_degree), (graph.in_degree, earlier.in_degree)):
+        new, old = (each[known] + 1.0 for each in degrees)
+        sources.append(known[np.maximum(new / old, old / new) > _MAX_DEGREE_FACTOR])
+    changed = list_distinct_nodes(sources, graph.node_count)
+    if graph.out_degree[changed].sum() + graph.in_degree[changed].sum() > 2 * graph.node_count:
+        return nodes, np.arange(graph.node_count, dtype=np.uint32)  # Most nodes are partners.
+    partners = (
+        graph.gather_transfers(changed, "outgoing", ()).transfers.dst,
+        graph.gather_transfers(changed, "incoming", ()).transfers.src,
+    )
+    return nodes, list_distinct_nodes(partners, graph.node_count)
