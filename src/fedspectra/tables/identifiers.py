@@ -17,6 +17,7 @@ ZERO_FRACTION_FORMAT = "digits in a zero fraction of"
 """With a role, starts the name of each format that is the digit count of a suffix such as ".00"."""
 SUB_ACCOUNT_FORMAT = "digits in a sub-account"
 """The same, without a role, for a suffix that is no zero fraction, such as ".01" or "-00"."""
+MISSING_IDS = [*MISSING_MARKERS, "NOTPROVIDED"]
 _ROUNDED_NUMBER = r"^(\d([.,]\d+)?[eE]\+\d+|\d\.\d+E\d+|\d{16,}\.0)$"
 _GROUPED_NUMBER = r"^[1-9]\d{0,2}([,.'\xa0\u202f]\d{3})+$"
 _EXACT_SCIENTIFIC = r"^-?([1-9]\.\d+E\d+|\d\.\d{16,}e\+\d+|0E-\d\d?)$"
@@ -161,7 +162,7 @@ def _clean_text_ids(text: pl.Series, context: FileContext) -> pl.Series:
         problem = "is a spreadsheet error, not an id. Correct the cell."
         context.reject_values(text, text.str.contains(SPREADSHEET_ERROR), problem)
         text = text.str.replace(r'^="(.*)"$', "${1}")  # This formula preserves leading zeros.
-    if (is_null := text.is_in([*MISSING_MARKERS, "NOTPROVIDED"])).any():
+    if (is_null := text.is_in(MISSING_IDS)).any():
         text = text.set(is_null.fill_null(False), None)
     if not is_plain and text.str.contains(r"[.,+'\xa0\u202f]").any():
         text = expand_scientific_ids(text)

@@ -6,6 +6,7 @@ import ssl
 from contextlib import asynccontextmanager, suppress
 from dataclasses import replace
 from datetime import UTC, datetime
+from functools import partial
 
 import aiohttp
 import polars as pl
@@ -150,8 +151,8 @@ async def test_bad_requests_get_errors_that_name_the_cause(start_server):
         ("/v1/scores", {"data": io.BytesIO(b" " * 2**21)}, 413, "size"),
         ("/v1/scores", {}, 405, "Method"),
         ("/v1/score", {}, 404, "'/v1/score'"),
-        (payments, {"body": {"src": 5}}, 400, "`dst`"),
-        (payments, {"body": PAYMENT | {"dst": " "}}, 400, "dst"),
+        (payments, {"body": {"amount": 5}}, 400, "src and dst"),
+        (payments, {"body": PAYMENT | {"dst": 1.5}}, 400, "dst"),
         (payments, {"body": PAYMENT | {"amount": -1}}, 400, "negative"),
         (payments, {"body": PAYMENT | {"ammount": 1}}, 400, "ammount"),
         (payments, {"body": PAYMENT | {"timestamp": 1.71e12}}, 400, "Unix seconds"),
@@ -212,6 +213,27 @@ async def test_custom_network_is_served_and_its_error_reported(
     bank.deliver_part("transfers", pl.DataFrame([PAYMENT]))
     expected = pytest.approx(bank.predict_scores()["score"][[5, 9]].to_list(), 1e-5)
     assert all([each["score"] for each in reply["scores"]] == expected for _, reply in replies)
+
+
+@pytest.mark.parametrize("role", ["src", "dst"])
+async def test_cash_payment_scores_as_the_delivered_row(bank, start_server, role):
+    row = pl.DataFrame([PAYMENT]).with_columns(pl.lit(None, pl.Int64).alias(role))
+    bank.deliver_part("transfers", pl.concat([row] * 20))  # The account's cash node now exists.
+    payment = {name: value for name, value in PAYMENT.items() if name != role}
+    spellings = [{}, *({role: each} for each in (None, "", " ", "N/A", "NULL"))]
+    async with start_server() as session:
+        await wait_for_reply(session, model_version=1)
+        send_payment = partial(send_request, session, "/v1/payments/score")
+        replies = [await send_payment(payment | each) for each in spellings]
+        statuses = [(await send_payment({role: each}))[0] for each in ("", "unknown")]
+
+    bank.deliver_part("transfers", row)
+    account_id = PAYMENT["dst" if role == "src" else "src"]
+    score = pytest.approx(bank.predict_scores()["score"][account_id], 1e-5)
+    assert all(
+        each["scores"] == [{"account_id": account_id, "score": score}] for _, each in replies
+    )
+    assert statuses == [400, 404]
 
 
 async def test_each_reply_has_the_scores_of_the_version_that_it_names(bank, start_server):

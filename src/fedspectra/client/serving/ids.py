@@ -20,6 +20,9 @@ from fedspectra.kernels.compilation import compile_kernel
 from fedspectra.kernels.hashing import mix_bits
 from fedspectra.protocol.errors import InputError
 from fedspectra.tables import TableOptions
+from fedspectra.tables.conversion import CASH_PREFIX
+from fedspectra.tables.identifiers import MISSING_IDS
+from fedspectra.tables.keys import recover_codes
 from fedspectra.tables.text_keys import encode_text_range
 
 _PLAIN_ID = re.compile(r"[\w/:-]*", re.ASCII)
@@ -32,6 +35,17 @@ def compute_written_keys(ids: Sequence[AccountId]) -> list[int]:
     offsets = np.array([0, *itertools.accumulate(map(len, texts))])
     keys: list[int] = _compute_keys(offsets, np.frombuffer(b"".join(texts), np.uint8)).tolist()
     return keys
+
+
+def is_empty_endpoint(value: AccountId | None) -> bool:
+    """Return whether a row of the transfers table with this `src` or `dst` is cash."""
+    return value is None or (isinstance(value, str) and value.strip() in MISSING_IDS)
+
+
+def compute_cash_key(account_key: int) -> int:
+    """Return the key of the node that an ingest gives the empty endpoints of an account's rows."""
+    (code,) = recover_codes(np.array([account_key], np.uint64)).view(np.uint64)
+    return compute_written_keys([f"{CASH_PREFIX}{code}"])[0]
 
 
 @compile_kernel

@@ -12,6 +12,7 @@ _MAX_AMOUNT = 1e38
 """Amounts are float32."""
 
 AccountId = int | Annotated[str, Meta(max_length=1024, pattern=r"\S")]
+Endpoint = int | Annotated[str, Meta(max_length=1024)] | None
 
 
 class ScoresRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -24,11 +25,11 @@ class Payment(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defa
     """A row of the transfers table. The model reads `src`, `dst`, `amount` and `timestamp`.
 
     `timestamp` is in RFC 3339, or is Unix seconds or a step number. It defaults to the time of the
-    bank's latest transfer.
+    bank's latest transfer. For cash, one of `src` and `dst` is absent, null or empty.
     """
 
-    src: AccountId
-    dst: AccountId
+    src: Endpoint = None
+    dst: Endpoint = None
     amount: Annotated[float, Meta(ge=-_MAX_AMOUNT, le=_MAX_AMOUNT)] | None = None
     timestamp: datetime | float | None = None
     transfer_id: int | str | None = None

@@ -22,7 +22,12 @@ from fedspectra.client.account_keys import UnknownAccountError, check_known_ids
 from fedspectra.client.serving import schema
 from fedspectra.client.serving.channels import NO_ACCOUNT, Channels, Status
 from fedspectra.client.serving.http import Request, Response, create_error_response, serve_http
-from fedspectra.client.serving.ids import IdNormalizer, compute_written_keys
+from fedspectra.client.serving.ids import (
+    IdNormalizer,
+    compute_cash_key,
+    compute_written_keys,
+    is_empty_endpoint,
+)
 from fedspectra.client.serving.metrics import SharedMetrics
 from fedspectra.client.serving.reply_log import append_line
 from fedspectra.client.serving.schema import AccountId, AccountScore, Payment
@@ -181,12 +186,17 @@ class ScoreServer:
         payment = msgspec.json.decode(request.body, type=Payment)
         if (amount := payment.amount) and amount < 0 and not self._options.negative_amounts:
             raise InputError(f"amount is {amount}, but must not be negative. Swap src and dst.")
-        ids = [payment.src, payment.dst]
-        if self._options.columns.get("account_bank"):
-            banks = payment.src_bank, payment.dst_bank
-            ids = [f"{bank}/{i}" if bank else i for bank, i in zip(banks, ids, strict=True)]
+        has_banks = self._options.columns.get("account_bank")
+        ids = [
+            f"{bank}/{value}" if bank and has_banks else value
+            for value, bank in ((payment.src, payment.src_bank), (payment.dst, payment.dst_bank))
+            if value is not None and not is_empty_endpoint(value)
+        ]
+        if not ids:
+            raise InputError("src and dst are both empty. Only one may be, for cash.")
         status, values = await self._score_ids(ids, payment)
         if (score := max(values)) == NO_ACCOUNT:
+            check_known_ids(ids * (len(ids) == 1), status.snapshot)
             raise UnknownAccountError(
                 f"neither src {ids[0]!r} nor dst {ids[1]!r} is in snapshot {status.snapshot} of "
                 "the accounts table."
@@ -198,14 +208,20 @@ class ScoreServer:
     async def _score_ids(
         self, ids: Sequence[AccountId], payment: Payment | None = None
     ) -> tuple[Status, list[float]]:
-        """Return the scores of `ids` in one state, with any `payment` between them."""
+        """Return the scores of `ids` in one state, with any `payment` between them.
+
+        A payment with one id is cash.
+        """
         keys = file_keys = compute_written_keys(ids)
         for _ in range(_MAX_ATTEMPT_COUNT):
             status = self._get_status()
             tasks = _create_tasks(keys, file_keys, payment, status)
             if (scores := await self._sender.score_tasks(tasks, status.state_number)) is None:
                 continue
-            scores = scores if payment else scores[::2]
+            if payment is None:
+                scores = scores[::2]
+            elif len(ids) == 1:
+                scores = [max(scores)]  # The cash node is no account.
             if file_keys is keys and NO_ACCOUNT in scores and self._normalizer.is_needed(ids):
                 file_keys = (await self._normalizer.compute_keys(ids)).tolist()
                 if file_keys != keys:
@@ -264,6 +280,9 @@ def _create_tasks(
     """Return the task of `payment`, or else one for each account."""
     if payment is None:
         return [(0, key, 0, other, 0, 0, 0) for key, other in zip(keys, file_keys, strict=True)]
+    if len(keys) == 1:
+        step = -1 if is_empty_endpoint(payment.src) else 1
+        keys, file_keys = ([key, compute_cash_key(key)][::step] for (key,) in (keys, file_keys))
     has_amount = payment.amount is not None and "amount" in status.columns
     amount = payment.amount or 0.0 if has_amount else math.nan
     timestamp = _convert_timestamp(payment.timestamp, status)
