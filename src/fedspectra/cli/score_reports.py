@@ -12,7 +12,7 @@ def format_explanation(explanation: Explanation) -> str:
     transfers = [
         (
             *(f"{each.effect:+.3f}", each.transfer_id, each.src, each.dst, each.amount),
-            *(each.timestamp, each.part_file and f"{each.part_file}:{each.part_row}"),
+            *(each.timestamp, each.part_file and f"{each.part_file}:{each.part_row or '?'}"),
         )
         for each in explanation.transfers
     ]

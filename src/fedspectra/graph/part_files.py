@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from fedspectra.graph.version import Graph
 from fedspectra.protocol.errors import InputError
-from fedspectra.tables import BankSource, Part, TableOptions, iter_transfers, list_parts, parse_url
+from fedspectra.tables import BankSource, Part, TableOptions, list_parts, parse_url
 from fedspectra.tables.chunks import iter_chunks
 from fedspectra.tables.source import TRANSFER_ROLES
 from fedspectra.tables.sources.locations import respell_location
@@ -32,17 +32,23 @@ class PartReader:
             names = [part.name for part in graph.transfer_parts]
             options = replace(options, transfers=respell_location(options.transfers, names))
         self._options = options
+        self.may_skip_rows = bool(options.deletions or graph.options.deletions)
+        """Whether a part can lack rows of its file, so that only the file gives `part_row`."""
 
     def iter_frames(self, name: str) -> Iterator[pl.DataFrame]:
         """Yield the transfers of the file at the absolute path `name`, or raise `InputError`.
 
         Only the ids are reliable: times and amounts can have an arbitrary one of several readings.
+        The column `part_row` has each transfer's data row in the file, from 1.
         """
-        if (part := self._parts.get(name)) is None:
-            yield from iter_transfers(parse_url(name) or Path(name), self._options)
-            return
-        for read_chunk in iter_chunks(part, self._table):
-            yield read_chunk().frame
+        parts, table = [self._parts[name]] if name in self._parts else [], self._table
+        if not parts:
+            parts = list_parts(parse_url(name) or Path(name), self._options)
+            table = Table(parts, TRANSFER_ROLES, self._options)
+        for part in parts:
+            for read_chunk in iter_chunks(part, table):
+                chunk = read_chunk()
+                yield chunk.frame.with_columns(part_row=chunk.compute_file_rows())
 
     @cached_property
     def _parts(self) -> dict[str, Part]:

@@ -67,14 +67,11 @@ def _describe_changes(
     for part in graph.transfer_parts:
         if not any(_slice_rows(change, part.start, part.stop)[1].size for change in own_changes):
             continue
-        for start, ids in _read_ids(graph, part, reader):
+        for start, cells in _read_cells(graph, part, reader):
             for change in own_changes:
-                first, rows = _slice_rows(change, start, start + len(ids))
+                first, rows = _slice_rows(change, start, start + len(cells))
                 frame = _describe_rows(graph, account_ids, rows, first).with_columns(
-                    snapshot=graph.snapshot,
-                    part_file=pl.lit(part.name),
-                    part_row=pl.col("row") - part.start + 1,
-                    transfer_id=ids.gather(rows - start),
+                    *cells[rows - start], snapshot=graph.snapshot, part_file=pl.lit(part.name)
                 )
                 yield change, frame
     start = graph.snapshot_row_count
@@ -96,18 +93,24 @@ def _slice_rows(change: Change, start: int, stop: int) -> tuple[int, Rows]:
     return first, change.rows[first:last]
 
 
-def _read_ids(
+def _read_cells(
     graph: Graph, part: TransferPart, reader: PartReader
-) -> Iterator[tuple[int, pl.Series]]:
-    """Yield the first row and the ids of each batch of `part`; nulls if the file is gone."""
+) -> Iterator[tuple[int, pl.DataFrame]]:
+    """Yield the first row of each batch of `part`, and its `part_row` and `transfer_id`.
+
+    What only the file has is missing if that is gone.
+    """
     start = part.start
-    if part.name and graph.has_column("transfer_key"):
-        with suppress(InputError, pl.exceptions.ColumnNotFoundError):
+    if part.name and (graph.has_column("transfer_key") or reader.may_skip_rows):
+        with suppress(InputError):
             for frame in reader.iter_frames(part.name):
-                yield start, (ids := frame["transfer_id"].head(part.stop - start))
-                start += len(ids)
+                columns = pl.selectors.by_name("part_row", "transfer_id", require_all=False)
+                yield start, (cells := frame.select(columns).head(part.stop - start))
+                start += len(cells)
     for first in range(start, part.stop, CHUNK_ROW_COUNT):
-        yield first, pl.repeat(None, min(CHUNK_ROW_COUNT, part.stop - first), eager=True)
+        rows = pl.int_range(first, min(first + CHUNK_ROW_COUNT, part.stop)) - part.start + 1
+        cells = pl.select(part_row=rows)
+        yield first, cells.clear(len(cells)) if reader.may_skip_rows else cells
 
 
 def _describe_rows(graph: Graph, account_ids: pl.Series, rows: Rows, first: int) -> pl.DataFrame:

@@ -24,6 +24,16 @@ class Chunk(NamedTuple):
     formats: Formats
     exact_ids: Mapping[str, pl.Series]
     """By role, the ids of `frame` before loose matching. It is empty under other matching."""
+    first_row: int = 0
+    """The number of the file's data rows before the chunk."""
+    row_indices: pl.Series | None = None
+    """If rows were dropped, the index that each row of `frame` had in the chunk."""
+
+    def compute_file_rows(self) -> pl.Series:
+        """Return the data row in the file of each row of `frame`, from 1."""
+        indices = self.row_indices
+        indices = pl.int_range(self.frame.height, eager=True) if indices is None else indices
+        return indices.cast(pl.Int64) + self.first_row + 1
 
     def select_ids(self, role: str) -> pl.DataFrame:
         """Return the column `role` as `id`, and its ids before loose matching as `exact_id`."""
@@ -87,4 +97,5 @@ def _convert_chunk(
         end.set_exception(error)
         raise
     end.set_result(context)
-    return Chunk(rows, context.formats, context.exact_ids)
+    first_row = start.result().row_offset
+    return Chunk(rows, context.formats, context.exact_ids, first_row, context.kept_row_indices)

@@ -86,6 +86,8 @@ class FileContext:
     """The same for a CSV file's records, which include the header and rows of empty cells."""
     row_indices: pl.Series | None = None
     """If rows were removed from the batch, the index that each remaining row had in it."""
+    kept_row_indices: pl.Series | None = None
+    """The same for the latest converted frame, which also lacks the deleted rows."""
     formats: Formats = field(default_factory=dict)
     rejected_rows: pl.Series | None = None
     """After an error of `reject_values`, the indices of all rows that it is about in the batch."""

@@ -118,6 +118,7 @@ class Converter:
         if context.has_records:
             self._reject_non_scalars(batch, context)
         is_deleted = self._deletions.find_deleted_rows(batch, context)
+        context.kept_row_indices = context.row_indices
         if is_deleted is None:
             return self._convert_rows(batch, context)
         if self._keeps_deletions:
@@ -125,7 +126,7 @@ class Converter:
         indices, kept = context.row_indices, (~is_deleted).arg_true()
         context.row_indices = kept if indices is None else indices[kept]
         rows = self._convert_rows(batch.filter(~is_deleted), context)
-        context.row_indices = indices
+        context.kept_row_indices, context.row_indices = context.row_indices, indices
         return rows
 
     def _convert_rows(self, batch: pl.DataFrame, context: FileContext) -> pl.DataFrame:

@@ -21,7 +21,8 @@ from fedspectra.tables.source import WRITTEN_ID_COLUMNS
 AccountId = str | int
 
 _MAX_READ_ROW_COUNT = 1 << 20
-"""Ids are looked up in a part file only within this many leading rows, which bounds the time."""
+"""Ids are looked up in a part file only within this many leading rows, which bounds the time.
+With declared deletions there is no limit, because only the file gives a row's number."""
 _MAX_RECOVERED_ID = 10**12
 """An integer id is its own code, and a text id's code is a hash. One hash in 9M is this small."""
 
@@ -37,7 +38,8 @@ class TransferDetails(msgspec.Struct, frozen=True, kw_only=True):
     """A time in UTC, or a step number."""
     part_file: str | None
     part_row: int | None
-    """The row in `part_file`, or in the DataFrame, from 1. None if a repair has added the row."""
+    """The row in `part_file`, or in the DataFrame, from 1. None if a repair has added the row, or
+    if deletions are declared and the file no longer has it."""
 
 
 def describe_transfers(
@@ -56,7 +58,9 @@ def describe_transfers(
     ):
         part, part_rows = graph.transfer_parts[index] if index < len(stops) else None, list(group)
         cells = dict(_read_cells(graph, part, part_rows, reader)) if part and part.name else {}
-        details |= {row: _describe_row(graph, row, part, cells.get(row, {})) for row in part_rows}
+        for row in part_rows:
+            stored = {"part_row": row - part.start + 1} if part and not reader.may_skip_rows else {}
+            details[row] = _describe_row(graph, row, part, cells.get(row, stored))
     return details
 
 
@@ -69,7 +73,8 @@ def _read_cells(
     graph: Graph, part: TransferPart, rows: list[int], reader: PartReader
 ) -> Iterator[tuple[int, dict[str, Any]]]:
     """Yield those of the ascending `rows` that the file of `part` still has, with their cells."""
-    rows, start = [row for row in rows if row - part.start < _MAX_READ_ROW_COUNT], part.start
+    rows = [row for row in rows if reader.may_skip_rows or row - part.start < _MAX_READ_ROW_COUNT]
+    start = part.start
     with suppress(InputError):
         for frame in reader.iter_frames(part.name) if rows else ():
             while rows and (row := rows[0]) < start + frame.height:
@@ -95,7 +100,7 @@ def _describe_row(
         if transfer.timestamp is None
         else convert_time(graph, transfer.timestamp[0]),
         part_file=part.name or None if part else None,
-        part_row=row - part.start + 1 if part else None,
+        part_row=cells.get("part_row"),
     )
 
 
