@@ -363,3 +363,8 @@ second by 15%.
 None of these resources grew by more than 6% from the second quarter to the last. Memory still rises
 by about 3 MiB per replica and per etcd over those 5,000 rounds of the longer run; runs beyond 10,000
 rounds have not been made. etcd keeps 4,000 to 4,500 revisions at any round rate.
+
+## Served scores of a flagged bank
+
+The checker had exempted a bank from equal scores after its first flag. Each recorded request now has the time of the bank's correction file, and each change of
+that file excuses one change of the scores. An unused change expires two states later, when the server must have loaded it.

@@ -51,7 +51,6 @@ Detection figures are from one run of c8ad699f on unused seeds: 316 faults and 2
 1. Recall. Many misses begin in the history, or are at banks without a common key: [matching](matching-false-alarms.md) has the ideas.
 2. Counts: slots by arrival time for banks with dates only, and the limits in [count-false-alarms.md](count-false-alarms.md#open).
 3. Checks without a result: detection with everything declared, the soak's leak check, 150 of the exhaustive search's 333 cases, and `serve`'s kept messages by a non-author.
-   The checker's rule for `serve` exempts a bank from equal scores for good after its first flag, although only a new correction may change them.
 4. Scale: let the workers write and replicate segments, and pack several large versions per frame. Scoring: node-major storage, and an ingest that a repair's fit does not delay.
 
 Raised in this round already: head 5, detector state 5, rules 4, graph store 4, row order 2, stream log 3, examples 3.

@@ -12,6 +12,7 @@ from pathlib import Path
 import aiohttp
 import polars as pl
 
+from fedspectra.client.correction import get_correction_time
 from fedspectra.coordinator.consortium import allocate_local_addresses
 from fedspectra.learning import create_initial_parameters
 from fedspectra.protocol.model import TrainingSpec
@@ -84,8 +85,11 @@ class BankMachine:
             async with session.post(self._url, json={"account_ids": self._account_ids}) as response:
                 status, reply = response.status, await response.json()
             if process_id == self.server.pid:
-                event = ScoreRequest(self.name, process_id, start, time.monotonic(), status, reply)
-                history.write_event(event)
+                correction_time = get_correction_time(self._config_path.parent / "local" / "state")
+                end = time.monotonic()
+                history.write_event(
+                    ScoreRequest(self.name, process_id, start, end, status, reply, correction_time)
+                )
             if status == 200:
                 self.reply = reply
 

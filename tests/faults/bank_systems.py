@@ -35,7 +35,7 @@ class BankSystems:
             }
             with contextlib.suppress(FileNotFoundError):
                 frames = [pl.read_parquet(path.read_bytes()) for path in paths]
-                scores = pl.concat(frames, how="vertical_relaxed")
+                scores = pl.concat(frames, how="diagonal_relaxed")
                 return scores.sort("scored_at").unique("account_id", keep="last")
 
     def check_scores(self) -> Iterator[str]:

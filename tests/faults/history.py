@@ -94,6 +94,8 @@ class ScoreRequest(Event):
     end: float
     status: int
     reply: dict
+    correction_time: int = 0
+    """When the bank's correction was written, as of `end`, or 0 if it had none."""
 
 
 class Rollback(Event):
