@@ -14,3 +14,6 @@ missing or damaged counted as "none". `select_version` and `load_serving_version
 **Cost.** `serve` answers 503, and live scores pause, while a pinned version is missing or its features are being ingested.
 
 **Test.** `tests/client/scoring/test_version_histories.py`, and the tests of pins in `tests/client/scoring/test_gate.py`.
+
+A tester's `clients/standby_misses_accepted_version` had the same cause: the end of a pin named no version, so a client that missed the pin accepted nothing.
+The record now has `accepted_version`.

@@ -37,3 +37,8 @@ def test_full_disk_is_reported_and_keeps_the_previous_output(name, tmp_path):
 
     assert list(tmp_path.iterdir()) == [path]
     assert path.read_text() == "previous"
+
+
+def test_id_with_another_separator_is_quoted(tmp_path):
+    write_scores(pl.DataFrame({"account_id": ["x;=1+1"], "score": [0.5]}), tmp_path / "scores.csv")
+    assert (tmp_path / "scores.csv").read_text().splitlines()[1] == '"x;=1+1",0.5'

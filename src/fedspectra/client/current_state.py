@@ -4,11 +4,15 @@ import logging
 import time
 from dataclasses import replace
 from functools import partial
+from pathlib import Path
+
+import msgspec
 
 from fedspectra.client.config import ClientConfig
 from fedspectra.client.health import Health
+from fedspectra.client.inspection import ingest_temporarily
 from fedspectra.client.model_cache import load_model_version, save_model_version
-from fedspectra.client.prediction import fetch_model
+from fedspectra.client.prediction import create_scorer, fetch_model
 from fedspectra.client.readiness import ModelReadiness
 from fedspectra.client.repairs import Repairer
 from fedspectra.client.scored_graphs import ScoredGraph, ScoredGraphs
@@ -16,7 +20,7 @@ from fedspectra.client.scoring.gate import VersionGate
 from fedspectra.client.scoring.scorer import AccountScorer
 from fedspectra.protocol.errors import ConfigurationError, UnavailableError
 from fedspectra.protocol.update import ModelVersion
-from fedspectra.system.locks import try_lock_state
+from fedspectra.system.locks import lock_command_ingest, try_lock_state
 
 logger = logging.getLogger(__name__)
 
@@ -49,6 +53,11 @@ def load_scorer(
         model_version = selection.model_version
         for message in filter(None, (selection.hold_message, selection.problem)):
             logger.warning("%s", message)
+    elif {*(names := model_version.policy.model.feature_names)} - {*current.graph.feature_names}:
+        logger.info("Reading the files again, for the features of version %d", version)
+        source = msgspec.structs.replace(config.source, features=names)
+        with ingest_temporarily(source, directory) as (_, graph):  # Its mappings outlive its files.
+            return create_scorer(graph, model_version, directory)[0], health
     return AccountScorer(current.graph, model_version, current.derived.examples, directory), health
 
 
@@ -84,43 +93,59 @@ def load_current_graph(
     A running client gets `INGEST_TIMEOUT` seconds to publish that graph; after that the result is
     its older one, and the health says why. Without a client, this ingests and repairs the files.
     """
-    directory = config.state_directory
-    with try_lock_state(directory) as is_owner:
-        if is_owner:
-            health, readiness = Health.load(directory).without_steps(), ModelReadiness(directory)
-            # The state follows the latest version, also if an earlier one is to score it.
-            latest = load_model_version(directory)
-            if latest is None or latest.version < model_version.version:
-                entry = model_version.entry or (latest.entry if latest else None)
-                save_model_version(directory, latest := replace(model_version, entry=entry))
-                health.version_received_at = time.time()
-            graphs = ScoredGraphs.open_or_reset(directory, config.examples)
-            readiness.ingest_files(graphs, config.source, latest)
-            Repairer(graphs, config).update_repair(readiness.substitute_model(latest))
-            health.model_problem = readiness.problem
-            graphs.compact_store()
-            health.record_ingest(graphs, requested_at)
-            health.save(directory)
-        else:
-            health = _wait_for_ingest(config, requested_at)
-            graphs = ScoredGraphs(directory)
-        if graphs.current is None:
-            raise UnavailableError(
-                f"the client that uses {directory} has not finished its first "
-                "ingest. Try again when it logs `Ingested snapshot 1`."
-            )
-        return graphs.current, health
-
-
-def _wait_for_ingest(config: ClientConfig, requested_at: float) -> Health:
-    deadline = time.monotonic() + INGEST_TIMEOUT
-    while (health := Health.load(config.state_directory)).checked_at < requested_at:
-        if health.is_overdue("ingest") or health.failed_at >= requested_at:
-            break
-        if time.monotonic() > deadline:
-            logger.warning("The client has not read the latest files within %g s", INGEST_TIMEOUT)
-            # A paused client has no running step, but its ingest is due since the last one.
-            health.step_start_times.setdefault("ingest", health.checked_at or requested_at)
+    directory, deadline = config.state_directory, None
+    while True:
+        # So the owner of the state is no other command, whose ingest would not count as overdue.
+        with lock_command_ingest(directory), try_lock_state(directory) as is_owner:
+            if is_owner:
+                graphs, health = _ingest_files(config, model_version, requested_at)
+                break
+        deadline = deadline or time.monotonic() + INGEST_TIMEOUT
+        if finished := _check_client_ingest(directory, requested_at, deadline):
+            graphs, health = ScoredGraphs(directory), finished
             break
         time.sleep(_POLL_INTERVAL)
+    if graphs.current is None:
+        raise UnavailableError(
+            f"the client that uses {directory} has not finished its first "
+            "ingest. Try again when it logs `Ingested snapshot 1`."
+        )
+    return graphs.current, health
+
+
+def _ingest_files(
+    config: ClientConfig, model_version: ModelVersion, requested_at: float
+) -> tuple[ScoredGraphs, Health]:
+    """Do the work of a stopped client. The caller owns the state directory."""
+    directory = config.state_directory
+    health, readiness = Health.load(directory).without_steps(), ModelReadiness(directory)
+    # The state follows the latest version, also if an earlier one is to score it.
+    latest = load_model_version(directory)
+    if latest is None or latest.version < model_version.version:
+        entry = model_version.entry or (latest.entry if latest else None)
+        save_model_version(directory, latest := replace(model_version, entry=entry))
+        health.version_received_at = time.time()
+    graphs = ScoredGraphs.open_or_reset(directory, config.examples)
+    readiness.ingest_files(graphs, config.source, latest)
+    Repairer(graphs, config).update_repair(readiness.substitute_model(latest))
+    health.model_problem = readiness.problem
+    graphs.compact_store()
+    health.record_ingest(graphs, requested_at)
+    health.save(directory)
+    return graphs, health
+
+
+def _check_client_ingest(directory: Path, requested_at: float, deadline: float) -> Health | None:
+    """Return the client's health, or None while its ingest is worth waiting for.
+
+    `requested_at` is a Unix time, and `deadline` is on the clock of `time.monotonic`.
+    """
+    health = Health.load(directory)
+    if max(health.checked_at, health.failed_at) >= requested_at or health.is_overdue("ingest"):
+        return health
+    if time.monotonic() <= deadline:
+        return None
+    logger.warning("The client has not read the latest files within %g s", INGEST_TIMEOUT)
+    # A paused client has no running step, but its ingest is due since the last one.
+    health.step_start_times.setdefault("ingest", health.checked_at or requested_at)
     return health

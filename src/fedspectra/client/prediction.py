@@ -79,7 +79,7 @@ def _load_selected_version(state_directory: Path | None) -> ModelVersion:
     return selection.model_version
 
 
-def _create_scorer(
+def create_scorer(
     graph: Graph, model_version: ModelVersion | None, state_directory: Path | None
 ) -> tuple[AccountScorer, Permutation | None]:
     """Return the scorer of `graph`, with the bank's labels table, examples, repair and epoch.
@@ -95,12 +95,17 @@ def _create_scorer(
     examples = open_example_store(state_directory).load_examples()
     permutation, epoch = None, None
     if stored := ScoredGraphs.open_current(state_directory):
+        # The store keeps only the features of the versions that can score the bank's accounts.
+        has_features = {*model_version.policy.model.feature_names} <= {*stored.graph.feature_names}
         if graph.overlay is None:
             graph = graph.with_labels_table(stored.graph)
-            permutation = find_permutation(stored.graph, graph)
+            permutation = find_permutation(stored.graph, graph) if has_features else None
             graph = stored.graph if permutation else project_repair(stored.graph, graph)
         epochs = EpochStore(state_directory)
-        epoch = epochs.get_epoch(stored.graph, stored.derived.examples, model_version)
+        if has_features:
+            epoch = epochs.get_epoch(stored.graph, stored.derived.examples, model_version)
+        else:
+            epoch = epochs.load_epoch(model_version)
     if epoch is None or not epoch.is_valid_for(graph):  # A caller's graph changes no stored epoch.
         correction = load_correction(model_version, state_directory)
         epoch = fit_epoch(graph, examples, model_version, correction=correction)
@@ -122,7 +127,7 @@ def score_accounts(
     """
     directory = None if state_directory is None else Path(state_directory)
     with translate_os_errors():
-        scorer, permutation = _create_scorer(graph, model_version, directory)
+        scorer, permutation = create_scorer(graph, model_version, directory)
         account_ids = None if account_ids is None else [*account_ids]
         scores = compute_scores(scorer, directory, account_ids, options := _get_id_options(graph))
     if permutation:
@@ -145,7 +150,7 @@ def explain_account(
     """
     directory = None if state_directory is None else Path(state_directory)
     with translate_os_errors():
-        scorer, permutation = _create_scorer(graph, model_version, directory)
+        scorer, permutation = create_scorer(graph, model_version, directory)
         original = (graph, permutation) if permutation else None
         return explain_score(scorer, account_id, count, _get_id_options(graph), original)
 
@@ -198,7 +203,11 @@ def write_scores(scores: pl.DataFrame, path: Path) -> None:
 def encode_scores(scores: pl.DataFrame, suffix: str, file: IO[bytes]) -> None:
     """Write `scores` to `file`, in the format of the file name's `suffix`."""
     if suffix.lower() == ".csv":
-        _escape_formulas(scores).write_csv(file)
+        # A spreadsheet may split an unquoted id at these, and evaluate the rest as a formula.
+        has_separator = scores["account_id"].cast(pl.String).str.contains("[;\t]").any()
+        _escape_formulas(scores).write_csv(
+            file, quote_style="non_numeric" if has_separator else None
+        )
     else:
         scores.write_parquet(file)
 

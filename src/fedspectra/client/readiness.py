@@ -31,7 +31,7 @@ class ModelReadiness:
         self._usable_version = load_model_version(state_directory)
         self._unusable_model: ModelSpec | None = None
         self._checks: dict[tuple[str, ...], tuple[object, str | None]] = {}
-        """By added features: the parts that they were read from, and the error."""
+        """By features: the parts that they were read from, and the error."""
         self._accounts_problem: str | None = None
         """Why the accounts cannot be read again with other features."""
         self.ready_proposal: int | None = None
@@ -50,6 +50,8 @@ class ModelReadiness:
             each: self._find_problem(each, source, stored) if len(models) > 1 else None
             for each in models
         }
+        if self._accounts_problem and len(models) > 1:
+            problems |= self._find_abandoned_models(latest.policy.model, [*models], source, stored)
         usable = next((each for each in versions if not problems[each.policy.model]), latest)
         self._unusable_model = None if usable is latest else latest.policy.model
         if usable is not latest and not self._gate.list_versions():
@@ -114,20 +116,54 @@ class ModelReadiness:
         """Return what keeps a bank whose graph has the `stored` features from applying `model`."""
         try:
             find_architecture(model.architecture)
-            if not (added := tuple(sorted({*model.feature_names} - {*stored}))):
-                return None
-            source = msgspec.structs.replace(source, features=added)
+        except ConfigurationError as error:
+            return str(error)
+        if not (added := {*model.feature_names} - {*stored}):
+            return None
+        return self._read_features(added, source) or self._accounts_problem
+
+    def _find_abandoned_models(
+        self,
+        latest: ModelSpec,
+        models: list[ModelSpec],
+        source: BankSource,
+        stored: tuple[str, ...],
+    ) -> dict[ModelSpec, str | None]:
+        """Return the problems of `models` if the files have moved on from earlier ones to `latest`.
+
+        Those would block every ingest, and with it the gate. A pinned model is never abandoned.
+        """
+        pinned, names = self._gate.load_pinned_version(), {*latest.feature_names}
+        problems = {
+            each: self._read_features(removed, source)
+            for each in models
+            if (removed := {*each.feature_names} - names)
+        }
+        if (
+            not any(problems.values())
+            or (pinned and problems.get(pinned.policy.model))
+            or self._read_features(names, source)
+        ):
+            return {}
+        self._accounts_problem = None
+        return problems | {latest: self._find_problem(latest, source, stored)}
+
+    def _read_features(self, names: set[str], source: BankSource) -> str | None:
+        """Return the error of reading the features `names` from the accounts table, if any."""
+        features = tuple(sorted(names))
+        source = msgspec.structs.replace(source, features=features)
+        try:
             parts = list_parts(source.accounts, source)
         except (ConfigurationError, InputError) as error:
             return str(error)
-        if self._checks.get(added, (None,))[0] != parts:
+        if self._checks.get(features, (None,))[0] != parts:
             try:
                 for _ in iter_account_batches(parts, source):
                     pass
-                self._checks[added] = parts, None
+                self._checks[features] = parts, None
             except InputError as error:
-                self._checks[added] = parts, str(error)
-        return self._checks[added][1] or self._accounts_problem
+                self._checks[features] = parts, str(error)
+        return self._checks[features][1]
 
 
 def _find_accounts_problem(graphs: ScoredGraphs) -> str | None:

@@ -58,9 +58,25 @@ def lock_whole_graph_work(state_directory: Path) -> Iterator[None]:
     Each uses every core, so together they are no faster. Their memory would add up, and displace
     the graph store from the page cache. So the work frees its memory before the lock.
     """
-    with (state_directory / _WORK_LOCK_NAME).open("a") as file:
+    with (
+        _wait_for_lock(state_directory / _WORK_LOCK_NAME, "another repair or inference"),
+        retain_freed_memory(),
+    ):
+        yield
+
+
+@contextmanager
+def lock_command_ingest(state_directory: Path) -> Iterator[None]:
+    """Wait until no other command ingests the files in place of a stopped client."""
+    create_directory(state_directory, 0o700)
+    with _wait_for_lock(state_directory / "command.lock", "another command's ingest"):
+        yield
+
+
+@contextmanager
+def _wait_for_lock(path: Path, holder: str) -> Iterator[None]:
+    with path.open("a") as file:
         if not try_lock_file(file.fileno()):
-            logger.info("Waiting for another repair or inference in %s", state_directory)
+            logger.info("Waiting for %s in %s", holder, path.parent)
             fcntl.flock(file, fcntl.LOCK_EX)
-        with retain_freed_memory():
-            yield
+        yield

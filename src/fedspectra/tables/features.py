@@ -231,7 +231,12 @@ def _convert_scalars(values: pl.Series, context: FileContext) -> pl.Series:
         return numbers
     except InputError as error:
         if context.options.features is not None and not context.table.has_inferred_features:
-            raise
+            if not _is_categorical(values):
+                raise
+            raise type(error)(
+                f"{error} If the column has categories, the policy's feature_names must have "
+                f'"{values.name}#0" to "{values.name}#{CATEGORY_BIT_COUNT - 1}" in its place.'
+            ) from None
         name, kind = quote(values.name), "date" if is_date else "numeric feature"
         raise type(error)(
             f"{error} Pass --categorical {name} or --ignore {name} if the column is not a {kind}."

@@ -39,6 +39,29 @@ def test_latest_score_wins_after_the_clock_is_set_back(tmp_path):
     assert read_latest_scores(tmp_path).filter(account_id=3)["score"].item() == 1
 
 
+def test_scored_at_returns_to_the_present_after_a_clock_that_was_ahead(tmp_path):
+    with mock.patch("fedspectra.client.scoring.directory.datetime") as clock:
+        clock.now.return_value = datetime(2100, 1, 1, tzinfo=UTC)
+        for score in (0, 1):
+            publish_pass(ScoreDirectory(tmp_path), score)
+
+    ScoreDirectory(tmp_path).publish_scores(pl.DataFrame({"account_id": [3], "score": [2.0]}))
+
+    scores = read_latest_scores(tmp_path).sort("account_id")
+    assert scores["score"].to_list() == [1, 1, 1, 2, 1, 1, 1, 1]
+    assert scores["scored_at"].max() <= datetime.now(UTC)
+    assert ScoreDirectory(tmp_path).position == 2 * SHARD_COUNT
+
+
+def test_query_reads_files_of_two_class_counts(tmp_path):
+    publish_pass(directory := ScoreDirectory(tmp_path), 0)
+    directory.publish_scores(pl.DataFrame({"account_id": 3, "score": 1.0, "predicted_label": 2}))
+
+    labels = read_latest_scores(tmp_path).sort("account_id")["predicted_label"]
+
+    assert labels.to_list() == [None] * 3 + [2] + [None] * 4
+
+
 def test_other_files_in_the_directory_are_kept(tmp_path):
     paths = [tmp_path / name for name in ("notes.txt", ".export.tmp", "scores-1.csv")]
     for path in paths:

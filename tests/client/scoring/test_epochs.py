@@ -213,3 +213,14 @@ def test_stored_epochs_are_bounded(bank, monkeypatch):
         get_epoch(bank)
 
     assert sorted(int(path.name[:12]) for path in bank.directory.rglob("*.epoch")) == [4, 5, 6, 7]
+
+
+def test_epoch_in_use_outlasts_any_number_of_held_versions(bank, monkeypatch):
+    monkeypatch.setattr("fedspectra.client.scoring.epochs._MAX_BYTES", 0)
+    directory, graph = bank.directory / "state", bank.graphs.current.graph
+    store = EpochStore(directory)
+
+    for version in range(2, 9):
+        store.get_epoch(graph, None, replace(bank.model_version, version=version))
+        assert store.load_epoch(bank.model_version)
+        store.get_epoch(graph, None, bank.model_version)

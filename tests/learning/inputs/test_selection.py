@@ -125,3 +125,14 @@ def test_sample_has_the_newest_transfers_after_any_history_of_the_store(tmp_path
         store.compact()
         graph = store.get_latest()
         assert [*map(list_checked_samples, (graph, graph.with_overlay(overlay)))] == expected
+
+
+@pytest.mark.xfail(reason="the sample is one of positions among the stored rows", strict=True)
+def test_sample_does_not_depend_on_the_order_of_the_rows():
+    transfers = pl.DataFrame({"src": 0, "dst": 1, "timestamp": np.arange(100.0)})
+    samples = []
+    for rows in (transfers, transfers.sample(fraction=1, shuffle=True, seed=0)):
+        graph = build_graph(pl.DataFrame({"account_id": [0, 1]}), rows)
+        sample = select_transfers(graph, graph.account_nodes, "incoming", 0)
+        samples.append(sorted(sample.transfers.timestamp))
+    assert samples[0] == samples[1]

@@ -8,6 +8,7 @@ so the names alone tell a restarted client where to continue, and which files a 
 import os
 import re
 import stat
+from contextlib import suppress
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from typing import NamedTuple
@@ -21,6 +22,8 @@ SHARD_BIT_COUNT = 16
 SHARD_COUNT = 1 << SHARD_BIT_COUNT
 _DELETION_SHARD_COUNT = SHARD_COUNT // 4
 """Files are deleted at most four times per pass, so that a reader rarely has to start again."""
+_MAX_LEAD_MICROSECONDS = 60_000_000
+"""If the clock is set back by less, it soon catches up with the files' `scored_at`."""
 _FILE_NAME = re.compile(r"scores-(\d{16})-(\d+)\.parquet")
 _TEMPORARY_PREFIX = ".scores-"
 _EPOCH = datetime.fromtimestamp(0, UTC)
@@ -55,11 +58,35 @@ class ScoreDirectory:
     def publish_scores(self, scores: pl.DataFrame, shard_count: int = 0) -> None:
         """Add a file of `scores`, which include the pass's next `shard_count` shards."""
         sequence = (datetime.now(UTC) - _EPOCH) // timedelta(microseconds=1)
+        if self._files and self._files[-1].sequence > sequence + _MAX_LEAD_MICROSECONDS:
+            self._restamp_future_files(sequence)
         # Readers order by `scored_at`, so it must increase even if the clock is set back.
         sequence = max(sequence, self._files[-1].sequence + 1 if self._files else 0)
+        self._files.append(self._write_file(scores, sequence, self.position + shard_count))
+
+    def _restamp_future_files(self, now: int) -> None:
+        """Set back the files whose sequence exceeds `now`, as the clock has been set back.
+
+        The oldest goes first, so that a reader finds them in the same order at every moment.
+        """
+        lead, previous_sequence = self._files[-1].sequence - now, 0
+        for index, file in enumerate(self._files):
+            if file.sequence > now:
+                sequence = max(file.sequence - lead, previous_sequence + 1)
+                with suppress(FileNotFoundError):
+                    scores = pl.read_parquet(file.path.read_bytes())
+                    self._write_file(scores, sequence, file.position)
+                    file.path.unlink()
+                path = self._get_path(sequence, file.position)
+                self._files[index] = _ScoreFile(sequence, file.position, path)
+            previous_sequence = self._files[index].sequence
+
+    def _get_path(self, sequence: int, position: int) -> Path:
+        return self._path / f"scores-{sequence:016}-{position}.parquet"
+
+    def _write_file(self, scores: pl.DataFrame, sequence: int, position: int) -> _ScoreFile:
         scores = scores.with_columns(scored_at=pl.lit(_EPOCH + timedelta(microseconds=sequence)))
-        position = self.position + shard_count
-        path = self._path / f"scores-{sequence:016}-{position}.parquet"
+        path = self._get_path(sequence, position)
         if not self._path.exists():
             create_directory(self._path)
         with (
@@ -69,7 +96,7 @@ class ScoreDirectory:
         ):
             scores.write_parquet(file, metadata={"format_version": "1"})
             _share_with_directory(temporary_path)
-        self._files.append(_ScoreFile(sequence, position, path))
+        return _ScoreFile(sequence, position, path)
 
     def delete_superseded_files(self, *, is_forced: bool) -> None:
         """Delete the files that a whole pass has followed, if many are due or `is_forced`."""

@@ -8,6 +8,7 @@ Any process may fit a missing epoch. The first to store it wins, and the others 
 
 import fcntl
 import logging
+import os
 import re
 import secrets
 from collections.abc import Iterator
@@ -97,9 +98,15 @@ class EpochStore:
                 epoch = epoch.with_correction(correction, graph, examples)
             new_content = content if content and epoch is known else _encode_epoch(epoch)
             if new_content == content or self._replace_file(path, content, new_content, token):
+                with suppress(OSError):
+                    os.utime(path)  # The least recently used epochs are deleted first.
                 self._cache = dict([*self._cache.items()][1 - _MIN_EPOCH_COUNT :])
                 self._cache[path] = _CachedEpoch(token, new_content, epoch)
                 return epoch
+
+    def load_epoch(self, model_version: ModelVersion) -> Epoch | None:
+        """Return the stored epoch of `model_version`, if it exists and is intact."""
+        return _decode_epoch(_read_file(path := self._get_path(model_version)), path)
 
     def read_revision(self) -> tuple[bytes, int]:
         """Return values that change when an erasure and a correction change the epochs."""

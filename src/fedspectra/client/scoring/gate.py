@@ -136,7 +136,11 @@ class VersionGate:
 
     def list_versions(self) -> list[ModelVersion]:
         """Return the accepted and the pinned version, if they exist."""
-        return [*filter(None, (self._files.load_accepted(), self._files.load_version(PINNED)))]
+        return [*filter(None, (self._files.load_accepted(), self.load_pinned_version()))]
+
+    def load_pinned_version(self) -> ModelVersion | None:
+        """Return the bank's copy of the pinned version, if it has one."""
+        return self._files.load_version(PINNED)
 
     def accept_version(self, model_version: ModelVersion) -> None:
         """Let `model_version` pass, unless a later one has. It becomes the gate's reference."""
@@ -221,7 +225,7 @@ class VersionGate:
             return None
         if _is_network_untrained(candidate, accepted):
             hold_message = self._offer_predecessor(graph, examples, candidate)
-            if (accepted := self._files.load_accepted()) and not _find_problem(accepted, graph):
+            if accepted := self._files.load_accepted():
                 if accepted.version < candidate.rollback_version:  # Neither of the two may score.
                     with self._files.lock_files():
                         marker = Marker(candidate.rollback_version, candidate.rollback_version)
@@ -318,8 +322,8 @@ class VersionGate:
 
     def _write_acceptance(self, model_version: ModelVersion, references: tuple[str, ...]) -> None:
         rollback_version = max(model_version.rollback_version, self._read_rollback_version())
-        self._files.write_marker(Marker(model_version.version, rollback_version))
         self._files.save_version(model_version, (ACCEPTED, *references))
+        self._files.write_marker(Marker(model_version.version, rollback_version))
 
 
 def _describe_missing_copy(description: str) -> str:
