@@ -135,3 +135,14 @@ def test_pyg_attribute_of_another_shape_is_named(data_class, name, value):
     valid = {"x": torch.ones(3, 2), "y": torch.ones(3), "edge_index": torch.tensor([[0], [1]])}
     with pytest.raises(api.FedspectraError, match=name):
         api.build_graph_from_pyg(data_class(**valid | {name: value}))
+
+
+@pytest.mark.parametrize("step", [1, -1])
+def test_full_width_digits_that_join_no_account_are_refused(step):
+    ids = pl.Series([str(100_000 + index) for index in range(30)])
+    wide = ids.str.replace_many([*"0123456789"], [chr(0xFF10 + digit) for digit in range(10)])
+    own, other = (ids, wide)[::step]
+    with pytest.raises(api.FedspectraError, match="same characters"):
+        api.build_graph(
+            own.to_frame("account_id"), pl.DataFrame({"src": other, "dst": other.reverse()})
+        )

@@ -43,3 +43,14 @@ def test_distinct_text_ids_have_distinct_codes():
     first, second = np.flatnonzero(((tails > 32) & (tails < 127)).all(axis=1))[:2]
     ids = [(words[row].tobytes() + tails[row].tobytes()).decode() for row in (first, second)]
     assert len(set(encode_ids(pl.Series(ids)))) == 2
+
+
+@pytest.mark.xfail(reason="it looks like a deletion marker", raises=InputError, strict=True)
+def test_category_that_looks_like_a_deletion_needs_no_option():
+    frame = pl.DataFrame({"account_id": range(3), "op_code": ["DEL", "BOM", "MAA"]})
+    assert len(convert_accounts(frame, TableOptions())) == 3
+
+
+@pytest.mark.xfail(reason="it looks like a total row", raises=InputError, strict=True)
+def test_payer_named_like_a_total_needs_no_option(tmp_path):
+    assert len(read_parts(tmp_path, "src,dst,amount\n1,2,5\n2,1,6\nTotal,1,80\n")) == 3

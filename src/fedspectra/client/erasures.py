@@ -25,7 +25,7 @@ from fedspectra.protocol.errors import FedspectraError, StorageError
 from fedspectra.system.files import create_directory, write_atomically
 from fedspectra.system.records import load_disposable_json
 from fedspectra.tables.erasures import Erasure, compact_erasure, load_erasures
-from fedspectra.tables.listing import locate_topic_spools
+from fedspectra.tables.listing import locate_spools
 from fedspectra.tables.sources.spool import lock_spool_directory, read_latest_record_time
 from fedspectra.tables.sources.spool_erasure import erase_rows
 from fedspectra.tables.sources.spooled_table import IdReader
@@ -98,11 +98,14 @@ def apply_erasures(config: ClientConfig) -> ErasureResult:
                 reader = IdReader(url := urls.get(path), config.source)
                 result.row_counts[str(url or path)], paths = erase_rows(spool, reader, pending)
                 _reject_damaged_files(paths)
+            elif path not in urls:  # No update would remove the rows, and it can be rebuilt.
+                spool.clear_parts()
+                spool.commit()
 
     # The spools go first, because examples are captured from their rows. Some have no URL now.
     urls: dict[Path, Url] = {}
     with record_error("spool"):
-        urls = locate_topic_spools(config.source)
+        urls = locate_spools(config.source)
         for path in sorted({*urls, *directory.glob("spool/*/")}):
             apply_to_store(f"spool/{path.name}", partial(erase_spool, path))
     with record_error("examples"):

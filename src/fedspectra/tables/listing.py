@@ -3,9 +3,10 @@
 import importlib.util
 import logging
 from pathlib import Path
+from typing import cast
 
 from fedspectra.protocol.errors import InputError
-from fedspectra.tables.parts import Listing, Part, SkippedFile, Source
+from fedspectra.tables.parts import Listing, Part, SkippedFile, Source, SpooledSource
 from fedspectra.tables.source import BankSource, Location, TableOptions
 from fedspectra.tables.sources.local import LocalSource, remove_linked_parts
 from fedspectra.tables.urls import Url
@@ -72,17 +73,11 @@ def list_parts(location: Location, options: TableOptions | None = None) -> list[
     return [*list_location(location, options or TableOptions()).parts]
 
 
-def locate_topic_spools(source: BankSource) -> dict[Path, Url]:
-    """Return by its spool's directory each topic that has accounts of `source`."""
-    urls = {}
-    for name in ("accounts", "transfers", "labels"):
-        for each in source.list_locations(name):
-            if isinstance(each, Url) and each.scheme == "kafka":
-                _require_extra(each, "kafka", "confluent_kafka")
-                from fedspectra.tables.sources.kafka import KafkaSource
-
-                urls[KafkaSource(each, source).locate_spool()] = each
-    return urls
+def locate_spools(source: BankSource) -> dict[Path, Url]:
+    """Return each topic and each database table of `source` by the directory of its spool."""
+    urls = (each for each in source.list_locations() if isinstance(each, Url))
+    spooled = (url for url in urls if url.scheme in ("kafka", "postgresql", "postgres"))
+    return {cast("SpooledSource", open_source(url, source)).locate_spool(): url for url in spooled}
 
 
 def _require_extra(location: Url, extra: str, module: str) -> None:

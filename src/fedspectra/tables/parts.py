@@ -3,6 +3,7 @@
 import math
 import zlib
 from collections.abc import Sequence
+from pathlib import Path
 from typing import NamedTuple, Protocol, Self
 
 import msgspec
@@ -135,3 +136,10 @@ class Source(Protocol):
 
     def list_parts(self) -> Listing:
         """Return the current parts. An unreachable source raises `InputError`."""
+
+
+class SpooledSource(Source, Protocol):
+    """A database table or a topic."""
+
+    def locate_spool(self) -> Path:
+        """Return the directory of the spool."""

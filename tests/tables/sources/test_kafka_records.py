@@ -1,5 +1,6 @@
 """A topic's records are read once and as they were written, and a bad one costs only itself."""
 
+import time
 from contextlib import closing
 
 import polars as pl
@@ -11,10 +12,13 @@ from fedspectra.client.inspection import inspect_source
 from fedspectra.graph.store import GraphStore
 from fedspectra.protocol.errors import InputError
 from fedspectra.tables import BankSource, iter_transfers, list_location, parse_url
+from fedspectra.tables.erasures import Erasure
 from fedspectra.tables.keys import compute_node_keys
-from fedspectra.tables.listing import erase_spooled_rows
+from fedspectra.tables.listing import locate_spools
 from fedspectra.tables.order_options import SourceOrder, VersionRule
-from fedspectra.tables.sources.spool import lock_spool
+from fedspectra.tables.sources.spool import lock_spool, lock_spool_directory
+from fedspectra.tables.sources.spool_erasure import erase_rows
+from fedspectra.tables.sources.spooled_table import IdReader
 from tests.support.tables.kafka import MockCluster
 
 FIND_COORDINATOR_API_KEY = 10
@@ -162,8 +166,11 @@ def test_erasure_reaches_malformed_and_deleted_rows(bank):
     records = create_transfers([1, 2]) + create_transfers([7, "x"], src=3)
     records += create_transfers([8], dst=3, status="void") + create_transfers([9], src=3, dst=1e300)
     bank.ingest_records(records)
-    counts = erase_spooled_rows(bank.source, compute_node_keys(pl.Series([3])))
-    assert ([*counts.values()], bank.read_amounts(), bank.count_skipped()) == ([4], [1, 2], 0)
+    erasure = Erasure(time.time(), compute_node_keys(pl.Series([3])).tobytes(), b"")
+    ((directory, url),) = locate_spools(bank.source).items()
+    with lock_spool_directory(directory) as spool:
+        erased_count, _ = erase_rows(spool, IdReader(url, bank.source), [erasure])
+    assert (erased_count, bank.read_amounts(), bank.count_skipped()) == (4, [1, 2], 0)
 
 
 @pytest.mark.parametrize("first_count", [1, 3, 5])
@@ -213,3 +220,13 @@ def test_topic_is_read_without_a_right_on_any_group(bank):
     )
     for amount in (1, 2):
         assert bank.ingest_records(create_transfers([amount])).transfer_count == amount
+
+
+def test_accounts_gain_a_feature_once_records_have_it(bank):
+    bank.set_options(features=("age",), account_updates=True)
+    bank.ingest_records([{"account_id": key, "age": 30} for key in (1, 2)], "accounts")
+    bank.set_options(features=("age", "balance"))
+    graph = bank.ingest_records(
+        [{"account_id": k, "age": 30, "balance": k} for k in (1, 2)], "accounts"
+    )
+    assert (graph.features.tolist(), bank.store.read_problems()) == ([[30, 1], [30, 2]], ())

@@ -10,6 +10,7 @@ import polars as pl
 import psycopg
 import pytest
 
+from fedspectra.cli.erasure import erase_accounts
 from fedspectra.client.config import load_client_config
 from fedspectra.graph.store import GraphStore
 from fedspectra.protocol.errors import InputError
@@ -318,3 +319,28 @@ def test_table_that_a_transaction_reloads_is_never_read_as_empty(database, table
 def test_materialized_view_is_read(database):
     database.execute(f"{INSERT}; CREATE MATERIALIZED VIEW stored AS SELECT * FROM payments")
     assert database.read_ids("table=stored") == [1]
+
+
+@pytest.mark.parametrize("table", ["payments", "recent"])
+def test_table_whose_cursor_starts_again_is_not_mixed_with_its_old_rows(database, table):
+    query = f"table={table}&cursor=id"
+    for _ in range(6):
+        database.execute(INSERT)
+        database.read_ids(query)
+    database.execute(f"TRUNCATE payments RESTART IDENTITY; {INSERT}; UPDATE payments SET dst = '3'")
+    assert read_visible_values(database.list_parts(query), "dst") == ["3"]
+
+
+def test_erasure_empties_the_spool_of_a_former_url(database, tmp_path, monkeypatch):
+    monkeypatch.setattr("fedspectra.cli.erasure.configure_logging", lambda *_: None)
+    database.execute(INSERT)
+    (tmp_path / "accounts.csv").write_text("account_id\n1\n2\n")
+    paths = []
+    for table in ("payments", "recent"):
+        (tmp_path / "bank.toml").write_text(
+            f'[input]\naccounts = "accounts.csv"\ntransfers = "{database.url}?table={table}"\n'
+        )
+        source = load_client_config(tmp_path / "bank.toml").source
+        paths += [part.path for part in list_parts(source.transfers, source)]
+    erase_accounts(tmp_path / "bank.toml", ["1"])
+    assert [path.exists() for path in paths] == [False, True]

@@ -1,6 +1,7 @@
 """Checks of a sample of transfers or labels against the accounts table."""
 
 import re
+import unicodedata
 from collections import defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass, field
@@ -35,6 +36,7 @@ _SAMPLE_SIZE = 128
 _LARGE_SAMPLE_SIZE = 8192
 _MIN_ROW_COUNT = 5
 _MIN_SHARE = 0.1
+_FULL_WIDTH_FORMS = {code: code + 0xFEE0 for code in range(ord("!"), ord("~") + 1)}
 _SHAPE_LIMIT = 4
 
 
@@ -280,6 +282,8 @@ def _create_spelling_error(
         example = " for ".join(map(repr, unjoined))
         id_format = quote(derive_id_format(max(unjoined, key=len)))
         advice = f"Pad the fields of the ids with --id-format {id_format}, or pass"
+    if len({unicodedata.is_normalized("NFKC", each) for each in misspelled[0]}) > 1:
+        advice = "Write the ids with the same characters in all tables, or pass"
     return EndpointError(
         f"{origin}: {share:.0%} of the {kind} ids are accounts only under "
         f"another spelling, such as {example}. {advice} --id-matching exact if these ids are "
@@ -335,4 +339,8 @@ def _list_spellings(text: str, templates: Sequence[str]) -> list[str]:
         spellings += ["".join([*filled, *characters]), *_pad_fields(text, template)]
     if integer := re.fullmatch(r"(-?\d+)[.,]0+", text):
         spellings += _list_spellings(integer[1], templates)
+    if (plain := unicodedata.normalize("NFKC", text)) != text:
+        spellings += _list_spellings(plain, templates)
+    if not all(map(str.isascii, templates)):
+        spellings += [spelling.translate(_FULL_WIDTH_FORMS) for spelling in spellings]
     return [change(spelling) for spelling in spellings for change in (str.upper, str.lower)]

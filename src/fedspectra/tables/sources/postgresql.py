@@ -7,6 +7,8 @@ only finds new rows quickly. The ranges below it are compared with the spool, as
 import os
 import time
 from bisect import bisect_right
+from contextlib import AbstractContextManager
+from pathlib import Path
 
 import polars as pl
 import psycopg
@@ -76,10 +78,16 @@ class PostgresSource:
             name: str(value) for name, value in settings.items() if name in _SELECTING_PARAMETERS
         }
 
+    def locate_spool(self) -> Path:
+        with self._lock_spool() as spool:
+            return spool.directory
+
+    def _lock_spool(self) -> AbstractContextManager[Spool]:
+        return lock_source_spool(self._url, f"{self._name} {self._cursor}", self._selection)
+
     def list_parts(self) -> Listing:
-        spool_name = f"{self._name} {self._cursor}"
         try:
-            with lock_source_spool(self._url, spool_name, self._selection) as spool:
+            with self._lock_spool() as spool:
                 if spool.is_damaged:
                     spool.clear_parts()
                 if not 0 <= time.time() - spool.record.updated_at < self._interval:
@@ -98,6 +106,8 @@ class PostgresSource:
             _update_schema(table, spool)
             if self._cursor:
                 share = abs(started_at - spool.record.updated_at) / self._refresh_period
+                if (storage := table.describe_storage()) != spool.record.storage:
+                    spool.record.storage, share = storage, 1  # Any range can have other rows.
                 _Mirror(table, spool, self._cursor).update_ranges(share)
             else:
                 _replace_rows(table, spool)

@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 import polars as pl
 import psycopg
+import xxhash
 from psycopg import sql
 
 from fedspectra.protocol.errors import InputError
@@ -65,6 +66,15 @@ class PostgresTable:
         with suppress(*refusals), self._connection.transaction():
             query = sql.SQL("LOCK TABLE {} IN ACCESS SHARE MODE").format(self._relation)
             self._connection.execute(query)
+
+    def describe_storage(self) -> str:
+        """Return a digest that changes if a table behind the relation is replaced or truncated."""
+        rows = self._connection.execute(
+            "SELECT DISTINCT database, relation, pg_relation_filenode(relation) FROM pg_locks "
+            "JOIN pg_class ON pg_class.oid = relation WHERE pid = pg_backend_pid() AND relkind IN "
+            "('r', 'm') AND relnamespace <> 'pg_catalog'::regnamespace ORDER BY relation"
+        )
+        return xxhash.xxh3_64_hexdigest(repr(rows.fetchall()).encode())
 
     def iter_rows(self, selected: CursorRange, column: str | None = None) -> Iterator[pl.DataFrame]:
         """Yield the `selected` rows in the order of the cursor, in at least one bounded batch.

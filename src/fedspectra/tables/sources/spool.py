@@ -99,6 +99,8 @@ class SpoolRecord(msgspec.Struct, forbid_unknown_fields=True):
     """By the name of a part."""
     schema: str = ""
     """Identifies the source's columns."""
+    storage: str = ""
+    """Identifies the files of a database's table."""
     options: str = ""
     parts: dict[str, SpooledPart] = {}
     """By file name, in the order of their creation."""
