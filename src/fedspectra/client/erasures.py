@@ -20,7 +20,7 @@ from fedspectra.client.examples import open_example_store
 from fedspectra.client.known_header import read_version_time
 from fedspectra.client.scoring.epochs import EpochStore
 from fedspectra.client.serving.reply_log import erase_logged_accounts
-from fedspectra.client.standby.directives import Directives, update_directives
+from fedspectra.client.standby.directives import MAX_CLOCK_SKEW, Directives, update_directives
 from fedspectra.protocol.errors import FedspectraError, StorageError
 from fedspectra.system.files import create_directory, write_atomically
 from fedspectra.system.records import load_disposable_json
@@ -62,8 +62,11 @@ def record_erasure(
     spooled records, and the transfers that were last `delivered_at`.
     """
     times = read_version_time(state_directory), read_latest_record_time(state_directory / "spool")
-    erased_at = max(time.time(), delivered_at, *filter(None, times))
-    erasure = compact_erasure(Erasure(erased_at, keys.tobytes(), loose_keys.tobytes()))
+    earliest_at = max(delivered_at, *(each or 0.0 for each in times))
+    erased_at = max(time.time(), earliest_at)
+    if erased_at - earliest_at <= MAX_CLOCK_SKEW:
+        earliest_at = 0.0
+    erasure = compact_erasure(Erasure(erased_at, keys.tobytes(), loose_keys.tobytes(), earliest_at))
     update_directives(state_directory, lambda _: Directives(erasures=(erasure,)))
     return erasure
 
@@ -128,5 +131,5 @@ def _reject_damaged_files(paths: Sequence[Path]) -> None:
     if paths:
         raise StorageError(
             f"nothing can be erased in the damaged {', '.join(map(str, paths))}. Run "
-            "`fedspectra restore-bank`, or delete each such file."
+            "`fedspectra restore-bank`, or delete each such file of examples, or the whole spool."
         )

@@ -8,6 +8,7 @@ from typing import TypeVar
 import msgspec
 import numpy as np
 import xxhash
+from msgspec.structs import replace
 
 from fedspectra.arrays import UInt64Array
 from fedspectra.protocol.errors import StorageError
@@ -18,19 +19,30 @@ FILE_NAME = "directives.json"
 T = TypeVar("T")
 
 
-class Erasure(msgspec.Struct, frozen=True, order=True, array_like=True):
-    """One `erase` command. It covers what was delivered up to the Unix time `erased_at`."""
+class Erasure(msgspec.Struct, frozen=True, order=True, array_like=True, omit_defaults=True):
+    """One `erase` command, at the Unix time `erased_at`."""
 
     erased_at: float
     keys: bytes
     """The uint64 keys of its ids."""
     loose_keys: bytes
     """Further keys, which those ids have under loose matching."""
+    earliest_at: float = 0.0
+    """If `erased_at` is long after all that the bank had by then, the time of that."""
+    corrected_at: float = 0.0
+    """If `erased_at` has proved to be in the future, the time at which it did."""
+
+    @property
+    def cutoff(self) -> float:
+        """The erasure covers what was delivered up to this Unix time."""
+        return self.corrected_at or self.erased_at
 
     @property
     def erasure_id(self) -> str:
         """The name under which a store records that it has applied the erasure."""
-        return xxhash.xxh3_64_hexdigest(msgspec.msgpack.encode(compact_erasure(self)))
+        compact = compact_erasure(self)
+        content = msgspec.msgpack.encode((self.erased_at, compact.keys, compact.loose_keys))
+        return xxhash.xxh3_64_hexdigest(content)
 
 
 class _RecordedErasures(msgspec.Struct):
@@ -43,7 +55,7 @@ def compact_erasure(erasure: Erasure) -> Erasure:
     keys, loose_keys = join_erased_keys([erasure])
     unique_keys = np.unique(keys)
     further_keys = np.setdiff1d(loose_keys, unique_keys)
-    return Erasure(erasure.erased_at, unique_keys.tobytes(), further_keys.tobytes())
+    return replace(erasure, keys=unique_keys.tobytes(), loose_keys=further_keys.tobytes())
 
 
 def join_erased_keys(erasures: Iterable[Erasure]) -> tuple[UInt64Array, UInt64Array]:
@@ -58,12 +70,12 @@ def join_erased_keys(erasures: Iterable[Erasure]) -> tuple[UInt64Array, UInt64Ar
 def list_erasure_times(
     erasures: Iterable[Erasure], *, is_loose: bool
 ) -> tuple[UInt64Array, np.typing.NDArray[np.float64]]:
-    """Return the ascending keys of `erasures` under a matching, and the latest time of each."""
-    ordered = sorted(erasures, reverse=True)
+    """Return the ascending keys of `erasures` under a matching, and the latest cutoff of each."""
+    ordered = sorted(erasures, key=lambda each: -each.cutoff)
     contents = [each.keys + each.loose_keys * is_loose for each in ordered]
     keys, indices = np.unique(np.frombuffer(b"".join(contents), np.uint64), return_index=True)
     counts = np.array([len(each) // 8 for each in contents], np.int64)
-    return keys, np.array([each.erased_at for each in ordered]).repeat(counts)[indices]
+    return keys, np.array([each.cutoff for each in ordered]).repeat(counts)[indices]
 
 
 def load_erasures(state_directory: Path) -> tuple[Erasure, ...]:

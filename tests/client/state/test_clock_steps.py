@@ -1,3 +1,4 @@
+import shutil
 import time
 
 import pytest
@@ -29,9 +30,31 @@ def test_wrong_wall_clock_lets_nothing_expire(bank, monkeypatch, seconds):
 def test_examples_and_erasures_expire_once_the_replicas_confirm_the_time(machine, monkeypatch):
     machine.run_command("erase", 1000)
     step_clock(monkeypatch, STEP_SECONDS)
-    machine.bank.version_time += STEP_SECONDS
+    machine.bank.version_time = expected_time = machine.bank.version_time + STEP_SECONDS
     machine.exchange_directives()
     machine.bank.deliver_week(range(ACCOUNT_COUNT), fraud_ids=[3])
     machine.ingest()
-    assert list_examples(machine.load_examples())["captured_at"].min() >= machine.bank.version_time
+    assert list_examples(machine.load_examples())["captured_at"].min() >= expected_time
     assert not load_directives(machine.state).erasures
+
+
+def test_erasure_under_a_clock_that_was_ahead_spares_new_customers(machine, monkeypatch):
+    step_clock(monkeypatch, STEP_SECONDS)
+    machine.run_command("erase", 50)
+    step_clock(monkeypatch, 0)
+    machine.exchange_directives()
+    machine.bank.deliver_week(range(ACCOUNT_COUNT), fraud_ids=[50])
+    machine.ingest()
+    assert machine.list_stores_with(50) == {"examples", "spool"}
+    assert sum(50 in row[:2] for row in machine.read_spooled_rows()) == 4
+
+
+def test_erasure_holds_although_all_clocks_were_behind(machine, monkeypatch):
+    machine.run_command("erase", 50)
+    step_clock(monkeypatch, -STEP_SECONDS)
+    machine.bank.version_time -= STEP_SECONDS
+    machine.exchange_directives()
+    step_clock(monkeypatch, 0)
+    shutil.rmtree(machine.state / "spool")
+    machine.ingest()
+    assert not machine.list_stores_with(50)

@@ -85,3 +85,15 @@ def test_repaired_segment_returns_without_the_accounts_that_were_erased(machine)
     path.write_bytes(content)
     assert open_example_store(machine.state).update_examples(lambda e: e).count_examples() > count
     assert not machine.list_stores_with(1)
+
+
+@pytest.mark.parametrize("is_rebuilt", [False, True])
+@pytest.mark.parametrize("index", [0, 1])
+def test_records_after_a_damaged_part_are_ingested(machine, index, is_rebuilt):
+    sorted(machine.state.glob("spool/*/part-*"))[index].write_bytes(b"damage")
+    if is_rebuilt:
+        shutil.rmtree(machine.state / "graphs")
+    machine.bank.deliver_week(range(200))
+    graphs = machine.ingest()
+    assert graphs.current.graph.transfer_count == 400 * (3 - is_rebuilt)
+    assert "is damaged" in graphs.store.read_problems()[0].message

@@ -43,7 +43,7 @@ class StateBank:
         """What the replicas store for the bank, and the time of their latest version."""
         for module in ("derived_data", "erasures", "standby.exchange"):
             name = f"fedspectra.client.{module}.read_version_time"
-            monkeypatch.setattr(name, lambda _: self.version_time)
+            monkeypatch.setattr(name, lambda _: self.commit_version())
         monkeypatch.setattr("fedspectra.cli.erasure.configure_logging", lambda _: None)
         addresses = allocate_local_addresses(1)
         create_consortium(directory, create_version().policy, {}, addresses, {"bank": 400})
@@ -67,6 +67,10 @@ class StateBank:
         if fraud_ids:
             labels = {"account_id": fraud_ids, "label": 1, "labelled_at": int(get_time(self.day))}
             pl.DataFrame(labels).write_parquet(self.directory / f"labels/{self.day:03}.parquet")
+
+    def commit_version(self):
+        self.version_time += 1e-6
+        return self.version_time
 
     async def request_record(self, method, path, body=b""):
         if method == "POST":

@@ -18,6 +18,7 @@ from fedspectra.tables.erasures import Erasure, compact_erasure, read_directives
 PADDING_BYTES = 1024
 """The replicas see the size of the directives only in multiples of this."""
 _ERASURE_LIFETIME = 366 * 86_400
+MAX_CLOCK_SKEW = 600.0
 
 
 class Pin(msgspec.Struct, frozen=True, array_like=True):
@@ -44,18 +45,26 @@ class Directives(msgspec.Struct, frozen=True, kw_only=True):
     def merge_directives(self, other: "Directives", confirmed_time: float = 0.0) -> "Directives":
         """Return the union with `other`, without erasures of a year before `confirmed_time`."""
         oldest = confirmed_time - _ERASURE_LIFETIME
-        erasures = {
-            compact_erasure(each)
-            for each in self.erasures + other.erasures
-            if each.erased_at > oldest
-        }
+        # Of an erasure's corrections, the earliest applies. Release 0.4 returns it without any.
+        ordered = sorted(self.erasures + other.erasures, key=lambda e: (-e.cutoff, e.earliest_at))
+        erasures = {each.erasure_id: each for each in ordered if each.erased_at > oldest}
         return Directives(
-            erasures=tuple(sorted(erasures)),
+            erasures=tuple(sorted(map(compact_erasure, erasures.values()))),
             pin=max(self.pin, other.pin, key=lambda pin: pin.changed_at),
             is_shared=self.is_shared or other.is_shared,
             has_standby=self.has_standby or other.has_standby,
             conflict_count=max(self.conflict_count, other.conflict_count),
         )
+
+    def correct_erasure_times(self, now: float) -> "Directives":
+        """Limit to `now` the erasures of a clock that was ahead. They would cover new customers."""
+        erasures = (
+            replace(each, corrected_at=now)
+            if 0 < each.earliest_at <= now < each.cutoff - MAX_CLOCK_SKEW
+            else each
+            for each in self.erasures
+        )
+        return replace(self, erasures=tuple(erasures))
 
     def select_shared_erasures(self) -> tuple[Erasure, ...]:
         """Return the erasures that fit the replicas' limit. Newer ones are chosen first."""

@@ -7,6 +7,7 @@ import os
 import random
 import time
 from contextlib import suppress
+from functools import partial
 from typing import NoReturn
 
 import msgspec
@@ -91,9 +92,17 @@ class DirectiveExchange:
     async def run(self, health: Health) -> NoReturn:
         """Exchange at the start, after each change, and then often if the bank has a standby."""
         exchanged_at, jitter, directory = 0.0, 1.0, self._config.state_directory
+        version_time = read_version_time(directory)
         while True:
             self._names.is_shared |= load_directives(directory).has_standby
-            now = min(time.time(), read_version_time(directory) or 0.0)
+            earlier_time, version_time = version_time, read_version_time(directory)
+            if earlier_time and version_time and version_time > earlier_time:
+                # Only a version that has just arrived shows that the wall clock is not behind.
+                correct = partial(
+                    Directives.correct_erasure_times, now=max(time.time(), version_time)
+                )
+                await asyncio.to_thread(update_directives, directory, correct)
+            now = min(time.time(), version_time or 0.0)
             local = await asyncio.to_thread(update_directives, directory, self._add_own_state, now)
             due_at = exchanged_at + jitter * _IDLE_ROUND_COUNT * health.rounds.round_interval
             if local.has_standby or local != self._exchanged or time.monotonic() > due_at:

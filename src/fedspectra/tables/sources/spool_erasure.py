@@ -17,7 +17,7 @@ def find_erased_rows(
 ) -> BoolArray:
     """Return whether each of `rows` has an id that was erased after its time in milliseconds."""
     seconds, is_erased = times.to_numpy() / 1000, np.zeros(len(rows), np.bool_)
-    later = [each for each in erasures if each.erased_at >= seconds.min(initial=np.inf)]
+    later = [each for each in erasures if each.cutoff >= seconds.min(initial=np.inf)]
     keys, erased_at = list_erasure_times(later, is_loose=reader.options.id_matching == "loose")
     for row_keys, has_id in reader.iter_keys(rows) if len(keys) else ():
         indices = keys.searchsorted(row_keys).clip(max=len(keys) - 1)
@@ -30,7 +30,7 @@ def erase_rows(
 ) -> tuple[int, list[Path]]:
     """Delete the rows that `erasures` cover. Return their number, and the damaged parts."""
     erased_count, damaged_paths = 0, []
-    damaged_names, latest = spool.list_damaged_names(), max(each.erased_at for each in erasures)
+    damaged_names, latest = spool.list_damaged_names(), max(each.cutoff for each in erasures)
     for name, part in spool.record.parts.items():
         if part.min_cursor / 1000 > latest:
             continue

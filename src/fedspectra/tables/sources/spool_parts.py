@@ -26,7 +26,10 @@ class DamagedPart(FilePart, frozen=True):
     message: str = ""
 
     def open(self) -> pa.NativeFile:
-        raise InputError(f"{self.message}. Run `fedspectra restore-bank` to replace it.")
+        raise InputError(
+            f"{self.message}. Run `fedspectra restore-bank` to replace it, or delete its whole "
+            "directory to read the records that the source still has."
+        )
 
     def exists(self) -> bool:
         return True
