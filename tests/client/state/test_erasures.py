@@ -2,13 +2,19 @@ import json
 import random
 import shutil
 import time
+from concurrent.futures import ThreadPoolExecutor
 
+import polars as pl
 import pytest
 
+from fedspectra.client.serving.reply_log import append_line, erase_logged_accounts
 from fedspectra.client.standby.directives import load_directives
 from fedspectra.protocol.errors import StorageError
+from fedspectra.tables.erasures import Erasure
+from fedspectra.tables.keys import compute_node_keys
 from tests.support.client.state_bank import ACCOUNT_COUNT, Machine
 from tests.support.file_damage import truncate_file
+from tests.support.file_limits import limit_file_size
 
 
 def list_other_ids(*account_ids):
@@ -46,6 +52,27 @@ def test_log_keeps_the_other_accounts_of_a_reply(machine):
     machine.log_reply(52)
     replies = [json.loads(line)["reply"] for line in machine.log_path.read_text().splitlines()]
     assert [[score["account_id"] for score in r["scores"]] for r in replies] == [[49], [51], [52]]
+
+
+def test_failed_write_leaves_no_fragment_in_the_log(tmp_path):
+    append_line(path := tmp_path / "log", b"first\n")
+    with limit_file_size(9), pytest.raises(OSError, match="too large"):
+        append_line(path, b"second\n")
+    append_line(path, b"third\n")
+    assert path.read_bytes() == b"first\nthird\n"
+
+
+def test_no_line_is_lost_while_an_erasure_replaces_the_log(machine):
+    with ThreadPoolExecutor(1) as pool:
+        machine.log_reply(*range(20))
+        writer = pool.submit(lambda: [machine.log_reply(1000) for _ in range(5000)])
+        for account_id in range(20):
+            erasure = Erasure(
+                time.time(), compute_node_keys(pl.Series([account_id])).tobytes(), b""
+            )
+            erase_logged_accounts(machine.log_path, [erasure], machine.config.source)
+        writer.result()
+    assert machine.log_path.read_text().count("account_id") == 5000
 
 
 def test_erasure_over_the_limit_is_reported_and_displaces_no_other(machine, caplog):
