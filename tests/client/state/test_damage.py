@@ -27,17 +27,17 @@ def run_client(machine):
     graphs = machine.ingest(may_hold_table=True)
     graph, examples = graphs.current.graph, graphs.current.derived.examples
     VersionGate(machine.state).select_version(graph, examples, version)
-    score_accounts(graph, version, machine.state)
+    scores = score_accounts(graph, version, machine.state)
     health.save(machine.state)
     save_model_version(machine.state, version)
     outbox.save(OutboxRecord(signed_header=SignedHeader(header="", signature=b""), body=b""))
-    return graphs
+    return graph, scores
 
 
 @pytest.mark.parametrize("damage", DAMAGES)
 def test_damage_to_one_file_costs_at_most_its_own_content(machine, damage, caplog):
     machine.run_command("erase", 199)
-    graph, state = run_client(machine).current.graph, machine.state
+    (graph, expected_scores), state = run_client(machine), machine.state
     expected_rows, expected_labels = graph.storage.layout.sum_rows(), graph.labels.tolist()
     examples, erasures = machine.load_examples(), load_directives(state).erasures
     parts = {path: path.read_bytes() for path in state.glob("spool/*/part-*")}
@@ -51,14 +51,15 @@ def test_damage_to_one_file_costs_at_most_its_own_content(machine, damage, caplo
         shutil.copytree(original, state)
         caplog.clear()
         with damage(path):
-            graphs = run_client(machine)
+            graph, scores = run_client(machine)
             assert load_directives(state).erasures == erasures, path
             assert all(each.read_bytes() == parts[each] for each in parts.keys() - {path}), path
             stored = list_examples(machine.load_examples())
             for each in segments.keys() - {path}:
                 assert np.isin(segments[each].examples, stored).all(), path
-            assert graphs.current.graph.labels.tolist() == expected_labels, path
-            assert graphs.current.graph.storage.layout.sum_rows() == expected_rows, path
+            assert graph.labels.tolist() == expected_labels, path
+            assert graph.storage.layout.sum_rows() == expected_rows, path
+            assert path in segments or scores.equals(expected_scores), path
             if path in parts or path in segments:
                 assert f"{path} is damaged" in caplog.text
                 assert take_inventory(state).damaged_names == [str(path.relative_to(state))]

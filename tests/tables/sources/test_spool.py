@@ -5,6 +5,7 @@ import polars as pl
 import pytest
 
 from fedspectra.tables.sources.spool import Spool
+from fedspectra.tables.sources.spool_merge import merge_spools
 from tests.support.file_damage import DAMAGES
 
 
@@ -67,3 +68,19 @@ def test_spool_of_format_version_1_opens_unless_a_key_is_damaged(tmp_path, key):
     if key == "parts":
         add_part(tmp_path, 1)
         assert read_amounts(tmp_path) == [0, 1]
+
+
+def test_merge_adds_each_missing_row_once_and_keeps_each_spools_order(tmp_path):
+    spools = []
+    # The last part begins with another partition's late record.
+    for name, parts in {"present": {20: [2, 3], 5: [4, 4]}, "saved": {1: [1, 1, 2]}}.items():
+        (directory := tmp_path / name).mkdir()
+        spools.append(spool := Spool(directory))
+        for time, amounts in parts.items():
+            spool.add_part(pl.DataFrame({"amount": amounts}), time, 30)
+        spool.record.topic.offsets = {0: 6 if name == "present" else 3}
+        spool.commit()
+    merge_spools(*spools)
+    merged = Spool(tmp_path / "present")
+    amounts = [each for name in merged.record.parts for each in merged.read_part(name)["amount"]]
+    assert (amounts, merged.record.topic.offsets) == ([1, 1, 2, 3, 4, 4], {0: 6})

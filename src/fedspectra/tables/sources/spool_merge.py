@@ -1,5 +1,6 @@
 """Adds to a spool the rows that only its backup has."""
 
+import heapq
 import os
 
 import polars as pl
@@ -38,7 +39,10 @@ def merge_spools(present: Spool, saved: Spool) -> None:
 
 
 def _add_missing_rows(present: Spool, saved: Spool, saved_names: list[str]) -> None:
-    """Add the rows of `saved_names` that `present` lacks, and order all parts by their time."""
+    """Add the rows of `saved_names` that `present` lacks, by their time.
+
+    Each spool's own order stays, because it decides between an account's records.
+    """
     record = present.record
     known_names = [*(record.parts.keys() - present.list_damaged_names())]
     has_positions = all(
@@ -51,13 +55,15 @@ def _add_missing_rows(present: Spool, saved: Spool, saved_names: list[str]) -> N
     missing = rows.join(known, ["hash", "copy"], "anti").partition_by("part", as_dict=True)
     if not missing:
         return
-    parts, record.parts = [*record.parts.items()], {}
+    parts, record.parts = [(part.min_cursor, name, part) for name, part in record.parts.items()], {}
     record.part_count = max(record.part_count, saved.record.part_count)
-    added: list[tuple[str, SpooledPart]] = []
+    added: list[tuple[int, str, SpooledPart]] = []
     for name in (name for name in saved_names if (name,) in missing):
-        present.write_part(f"saved-{name}", saved.read_part(name)[missing[name,]["row"].sort()])
-        added.append((f"saved-{name}", saved.record.parts[name]))
-    for name, part in sorted(added + parts, key=lambda each: each[1].min_cursor):
+        rows, part = saved.read_part(name)[missing[name,]["row"].sort()], saved.record.parts[name]
+        present.write_part(f"saved-{name}", rows)
+        times = rows.get_column(POSITION_COLUMNS[2], default=pl.Series([part.min_cursor]))
+        added.append((times[0], f"saved-{name}", part))
+    for _, name, part in heapq.merge(added, parts, key=lambda each: each[0]):
         new_name = present.allocate_part_name()
         (present.directory / new_name).unlink(missing_ok=True)
         if (present.directory / name).exists():
