@@ -54,6 +54,7 @@ async def serve_https(replica: Replica) -> None:
                 tasks.create_task(serve_requests(listener, context, handle_request, workers))
                 tasks.create_task(workers.run())
                 tasks.create_task(application.progress.run())
+                tasks.create_task(application.replies.run())
                 tasks.create_task(replica.run())
                 tasks.create_task(
                     delete_private_files(

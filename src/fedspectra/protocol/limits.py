@@ -20,6 +20,10 @@ LOOKUP_TOKENS = 20.0
 """Cost of a request that a round does not need, which may read the disk. The others cost 1."""
 BYTES_PER_TOKEN = 256 << 10
 """A request costs one more token for this many bytes in either direction."""
+DECODED_BYTES_PER_TOKEN = 128 << 10
+"""And one for this many bytes of manifests that it makes the replica search."""
+ENTRIES_PER_TOKEN = 32
+"""And one for this many mailbox items, or banks or incidents that it makes the replica list."""
 MAX_CONCURRENT_REQUESTS = 8
 """Requests that one bank or observer may have in progress at one replica."""
 

@@ -14,6 +14,7 @@ MAX_BATCH_BYTES = 4 << 20
 MAX_ITEM_BYTES = 2 << 20
 ITEM_OVERHEAD_BYTES = 256
 """What an item counts for in limits and quotas besides its content."""
+MAX_ITEM_COUNT = MAX_BATCH_BYTES // ITEM_OVERHEAD_BYTES
 MAX_NOTE_BYTES = 64 << 10
 UNREACHABLE_NOTE = b""
 """The `note` of a reply whose request did not reach the mailbox. Release 0.4 ignores it."""
@@ -43,7 +44,7 @@ class MailboxRequest(Message, frozen=True, kw_only=True, omit_defaults=True):
     """Posts `items`, acknowledges those up to `cursor`, and asks for the later ones."""
 
     cursor: MailboxCursor = MailboxCursor()
-    items: list[Item] = []
+    items: Annotated[list[Item], Meta(max_length=MAX_ITEM_COUNT)] = []
     note: Annotated[bytes, Meta(max_length=MAX_NOTE_BYTES)] | None = None
     """Opaque content that replaces the bank's note, which only that bank can read."""
     reads_note: bool = False

@@ -1,7 +1,7 @@
 """Passing a message body to and from aiohttp without a copy of all of it per connection."""
 
 import asyncio
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncGenerator, AsyncIterator, Sequence
 
 from aiohttp import StreamReader
 
@@ -18,7 +18,7 @@ def create_payload(parts: Sequence[Buffer]) -> bytes | AsyncIterator[Buffer]:
     A large body is written in chunks, because the event loop encrypts each write at once, into a
     buffer that the connection keeps.
     """
-    return b"".join(parts) if sum(map(len, parts)) <= _CHUNK_BYTES else _iterate_chunks(parts)
+    return b"".join(parts) if sum(map(len, parts)) <= _CHUNK_BYTES else iterate_chunks(parts)
 
 
 async def read_chunks(stream: StreamReader, inactivity_timeout: float | None = None) -> list[bytes]:
@@ -34,7 +34,8 @@ async def read_chunks(stream: StreamReader, inactivity_timeout: float | None = N
     return chunks
 
 
-async def _iterate_chunks(parts: Sequence[Buffer]) -> AsyncIterator[Buffer]:
+async def iterate_chunks(parts: Sequence[Buffer]) -> AsyncGenerator[Buffer, None]:
+    """Yield the concatenation of `parts` in pieces that suit one write each."""
     for part in parts:
         for start in range(0, len(part), _CHUNK_BYTES):
             yield memoryview(part)[start : start + _CHUNK_BYTES]

@@ -12,7 +12,7 @@ from fedspectra.protocol.configuration import CONFIGURATION_PATH
 from fedspectra.protocol.errors import UnavailableError
 from fedspectra.protocol.wire import RejectedError
 
-_PUBLIC_PATHS = ("/healthz", "/readyz", CONFIGURATION_PATH)
+PUBLIC_PATHS = ("/healthz", "/readyz", CONFIGURATION_PATH)
 """Open to former parties, which learn their exclusion from the configuration."""
 _LOCAL_READ_TIMEOUT = 1.0
 
@@ -35,7 +35,7 @@ class AccessControl:
                 )
         elif (
             identity.role == "replica"
-            and request.path not in _PUBLIC_PATHS
+            and request.path not in PUBLIC_PATHS
             and not store.is_current_replica(identity)
         ):
             raise RejectedError(
@@ -53,7 +53,7 @@ class AccessControl:
         """Like `check_key`, and also refuse a revoked bank or observer."""
         self.check_key(request)
         identity, replica = request.identity, self._replica
-        if request.path in _PUBLIC_PATHS:
+        if request.path in PUBLIC_PATHS:
             return
         if request.path == "/v1/proofs" and self.is_unknown_bank(request):
             return
@@ -70,7 +70,7 @@ class AccessControl:
     async def authorize_party(self, request: Request) -> None:
         """Update the records that `check_party` reads for the sender, and call it."""
         identity, replica = request.identity, self._replica
-        if request.path not in _PUBLIC_PATHS:
+        if request.path not in PUBLIC_PATHS:
             if identity.role == "observer":
                 await self._refresh_audit_log()
             elif identity.role == "bank" and replica.is_caught_up:

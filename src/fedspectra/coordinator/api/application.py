@@ -18,15 +18,17 @@ from fedspectra.coordinator.api import (
     updates,
     versions,
 )
-from fedspectra.coordinator.api.access import AccessControl
+from fedspectra.coordinator.api.access import PUBLIC_PATHS, AccessControl
 from fedspectra.coordinator.api.context import ApiContext, Handler, Route
 from fedspectra.coordinator.api.limits import RateLimiter
 from fedspectra.coordinator.api.progress import ProgressReporter
+from fedspectra.coordinator.api.replies import ReplyTracker
 from fedspectra.coordinator.api.steering import BankSteering
 from fedspectra.coordinator.dashboard import routes as dashboard
 from fedspectra.coordinator.http.messages import Request, Response, create_error_response
 from fedspectra.coordinator.replica import Replica
 from fedspectra.coordinator.upgrade import check_sender_release, check_upgraded
+from fedspectra.coordinator.work import TOKEN_CONSUMER
 from fedspectra.protocol.configuration import CONFIGURATION_HEADER, CONFIGURATION_PATH
 from fedspectra.protocol.errors import InputError, ProtocolError, StorageError, UnavailableError
 from fedspectra.protocol.limits import MAX_CONCURRENT_REQUESTS, REQUEST_RATE
@@ -82,6 +84,7 @@ class Application:
         self._steering = BankSteering(replica.config.name, replica.load.slowness)
         self._replica = replica
         self._access = AccessControl(replica)
+        self.replies = ReplyTracker(self._access.check_party)
         self._context = ApiContext(replica)
         self._limiters: defaultdict[str, RateLimiter] = defaultdict(RateLimiter)
 
@@ -117,12 +120,15 @@ class Application:
                 f"{request.identity.name} exceeds {REQUEST_RATE:g} tokens per second or "
                 f"{MAX_CONCURRENT_REQUESTS} concurrent requests",
             )
-        sent_bytes = 0
+        sent_bytes, previous_consumer = 0, TOKEN_CONSUMER.set(limiter.consume_tokens)
         try:
             response = await self._call_handler(request)
             sent_bytes = response.content_length
+            latest_model = self._replica.chain.latest.model if self._replica.is_caught_up else b""
+            self.replies.start_reply(request, response, latest_model)
             return response
         finally:
+            TOKEN_CONSUMER.reset(previous_consumer)
             limiter.finish_request(request.content_length - request.unread_bytes + sent_bytes)
 
     async def _call_handler(self, request: Request) -> Response:
@@ -134,10 +140,6 @@ class Application:
             if known_sequence > replica.config.configuration.current.sequence:
                 name = replica.config.name
                 raise UnavailableError(f"{name} lacks configuration {known_sequence}")
-        if request.identity.role == "bank" and (
-            instance_id := request.headers.get(INSTANCE_HEADER)
-        ):
-            replica.duplicates.observe_request(request.identity.name, instance_id)
         is_write = request.method not in ("GET", "HEAD")
         if is_write and not request.path.startswith(_PATHS_BEFORE_CATCH_UP):
             check_upgraded(replica.state)
@@ -158,6 +160,9 @@ class Application:
 
     async def _handle_authorized(self, request: Request, handler: Handler) -> Response:
         await self._access.authorize_party(request)
+        instance_id = request.headers.get(INSTANCE_HEADER)
+        if instance_id and request.identity.role == "bank" and request.path not in PUBLIC_PATHS:
+            self._replica.duplicates.observe_request(request.identity.name, instance_id)
         request.check_access = self._access.check_party
         response = await handler(self._context, request)
         if handler in _CHECKPOINTED_HANDLERS:

@@ -9,6 +9,7 @@ from fedspectra.coordinator.certificates import find_latest_certificate
 from fedspectra.coordinator.http.messages import Request, Response
 from fedspectra.coordinator.storage.disk import DIGEST_PATTERN
 from fedspectra.coordinator.storage.peers import LOST_HEADER, BlobNotFoundError
+from fedspectra.coordinator.work import charge_tokens
 from fedspectra.protocol.bank_records import (
     CERTIFICATE_PATH,
     DIRECTIVES_PATH,
@@ -18,6 +19,7 @@ from fedspectra.protocol.bank_records import (
 )
 from fedspectra.protocol.errors import StorageError
 from fedspectra.protocol.kit import NAME_PATTERN
+from fedspectra.protocol.limits import ENTRIES_PER_TOKEN
 from fedspectra.protocol.wire import RejectedError
 
 ROUTES = RouteTable()
@@ -44,6 +46,7 @@ async def get_directives(context: ApiContext, request: Request) -> Response:
 async def post_directives(context: ApiContext, request: Request) -> Response:
     """Replace what the bank has stored, on a majority of the replicas."""
     content = await request.read_body(MAX_DIRECTIVES_BYTES)
+    charge_tokens(len(context.replica.state.enrollments) / ENTRIES_PER_TOKEN)  # The checkpoints.
     await context.replica.directives.store_directives(request.identity.name, content)
     return Response(status=204)
 

@@ -6,6 +6,8 @@ from fedspectra.coordinator import audit
 from fedspectra.coordinator.api.context import MONITORING_ROLES, ApiContext, RouteTable
 from fedspectra.coordinator.api.operator import create_audit_record
 from fedspectra.coordinator.http.messages import Request, Response, create_json_response
+from fedspectra.coordinator.work import charge_tokens
+from fedspectra.protocol.limits import ENTRIES_PER_TOKEN
 from fedspectra.protocol.notification import Acknowledgement
 from fedspectra.protocol.wire import RejectedError, decode_message
 
@@ -17,6 +19,7 @@ async def get_incidents(context: ApiContext, request: Request) -> Response:
     await context.replica.synchronize()
     reports, identity = await context.replica.read_incidents(), request.identity
     if identity.role == "bank":
+        charge_tokens(len(reports) / ENTRIES_PER_TOKEN)
         reports = [replace(each, note=None) for each in reports if each.bank_id == identity.name]
     return create_json_response(reports)
 

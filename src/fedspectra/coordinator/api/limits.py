@@ -37,6 +37,10 @@ class RateLimiter:
         self._active_count += 1
         return True
 
+    def consume_tokens(self, token_count: float) -> None:
+        """Charge work that a request has caused, which may leave the bucket in debt."""
+        self._tokens -= token_count
+
     def finish_request(self, byte_count: int) -> None:
         """Charge the bytes that the request transferred, which may leave the bucket in debt."""
         self._tokens -= byte_count / BYTES_PER_TOKEN

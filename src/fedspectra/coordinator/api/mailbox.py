@@ -7,7 +7,9 @@ import msgspec
 from fedspectra.coordinator.api.context import ApiContext, RouteTable
 from fedspectra.coordinator.http.messages import Request, Response
 from fedspectra.coordinator.mailbox_forwarding import PEER_MAILBOX_PATH, ForwardedRequest
+from fedspectra.coordinator.work import charge_tokens
 from fedspectra.protocol.errors import ProtocolError
+from fedspectra.protocol.limits import ENTRIES_PER_TOKEN
 from fedspectra.protocol.mailbox import (
     MAILBOX_PATH,
     MAX_BATCH_BYTES,
@@ -26,6 +28,7 @@ _REQUEST_DECODER = msgspec.msgpack.Decoder(MailboxRequest)
 async def post_items(context: ApiContext, request: Request) -> Response:
     replica, bank = context.replica, request.identity.name
     message = _decode_request(body := await request.read_body(MAX_MAILBOX_REQUEST_BYTES))
+    charge_tokens(len(message.items) / ENTRIES_PER_TOKEN)
     names = replica.config.configuration.current.names
     # Aggregation prefers the first replica, so the mailbox prefers the last.
     host = next(filter(replica.health.is_healthy, reversed(names)), replica.config.name)

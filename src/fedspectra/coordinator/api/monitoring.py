@@ -2,7 +2,9 @@
 
 from fedspectra.coordinator.api.context import ALL_ROLES, ApiContext, RouteTable
 from fedspectra.coordinator.http.messages import Request, Response, create_json_response
+from fedspectra.coordinator.work import charge_tokens
 from fedspectra.protocol.errors import UnavailableError
+from fedspectra.protocol.limits import ENTRIES_PER_TOKEN
 
 ROUTES = RouteTable()
 
@@ -24,4 +26,6 @@ async def get_readiness(context: ApiContext, request: Request) -> Response:
 
 @ROUTES.add_route("GET", "/v1/status", *ALL_ROLES)
 async def get_status(context: ApiContext, request: Request) -> Response:
-    return create_json_response(context.replica.get_status())
+    status = context.replica.get_status()
+    charge_tokens(len(status.clients) / ENTRIES_PER_TOKEN)
+    return create_json_response(status)

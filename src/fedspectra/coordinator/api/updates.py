@@ -24,9 +24,10 @@ from fedspectra.protocol.wire import decode_update_suffix
 
 ROUTES = RouteTable()
 
-_MAX_RESERVED_BYTES = UPLOAD_BUDGET_BYTES // 16
-"""With a very large model, memory grows past the budget so that 16 uploads still fit. One bank
-can then never occupy all of them."""
+_MAX_RESERVED_BYTES = UPLOAD_BUDGET_BYTES // 4
+"""With a very large model, memory grows past the budget so that four updates still fit."""
+_MAX_UNSPOOLED_BYTES = UPLOAD_BUDGET_BYTES // 256
+"""A larger body arrives on disk first, so that slow links cannot occupy the budget for long."""
 
 
 @ROUTES.add_route(
@@ -68,8 +69,14 @@ async def post_update(context: ApiContext, request: Request) -> Response:
 async def _receive_update(context: ApiContext, request: Request) -> Response:
     replica, client_id = context.replica, request.identity.name
     await check_known_version(replica, request)
-    length, max_bytes = request.content_length, _get_max_length(context)
-    request.check_length(max_bytes)
+    if (length := request.content_length) > _get_max_length(context):
+        await replica.synchronize()  # The update may be of a model that this replica lacks yet.
+    request.check_length(max_bytes := _get_max_length(context))
+    if length > _MAX_UNSPOOLED_BYTES:
+        try:
+            await request.spool_body(replica.store.disk.staging_directory)
+        finally:
+            replica.load.uploads.finish_transfer(client_id)
     # While a request waits for memory, TCP flow control holds its body at the client.
     async with context.upload_budget.reserve(min(length, _MAX_RESERVED_BYTES)):
         validate_body = partial(

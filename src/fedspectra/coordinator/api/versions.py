@@ -89,10 +89,8 @@ async def get_bundle(context: ApiContext, request: Request) -> Response:
     is_latest, entry = version == chain.versions[-1], chain.entries.get(client_id)
     if is_latest and not entry and chain.unread_version_count and request.identity.role == "bank":
         raise UnavailableError(f"{replica.config.name} is loading the entry of {client_id}")
-    header_content, model = (
-        await chain.read_header_content(version),
-        await chain.read_model(version),
-    )
+    header_content = await chain.read_header_content(version)
+    model = chain.latest.model if is_latest else None
     await replica.checkpoints.wait_for_majority(version)
     if not is_latest:
         entry = None
@@ -103,6 +101,7 @@ async def get_bundle(context: ApiContext, request: Request) -> Response:
         counting_version = chain.find_version_of_round(get_number(request, "round"))
         with contextlib.suppress(BlobNotFoundError):  # The bank would otherwise wait forever.
             entry = await chain.read_entry(counting_version, client_id)
+    model = model or await chain.read_model(version)  # Last, so that no waiting request has a copy.
     replica.driver.clock.observe_state(replica.state)
     # The fields of `VersionNotice`, with the entry as the bytes that the manifest has.
     notice = {
@@ -127,14 +126,24 @@ async def confirm_download(context: ApiContext, request: Request) -> Response:
 
 @ROUTES.add_route("GET", f"/v1/blobs/(?P<digest>{DIGEST_PATTERN})", *ALL_ROLES)
 async def get_blob(context: ApiContext, request: Request) -> Response:
-    digest = request.path_parameters["digest"]
+    replica, digest = context.replica, request.path_parameters["digest"]
+    version = replica.chain.versions[-1]
+    if (content := await _find_blob(replica, digest)) is None:
+        await replica.synchronize()  # Only a version that the chain has names its policy.
+        if replica.chain.versions[-1] == version or not (
+            content := await _find_blob(replica, digest)
+        ):
+            raise RejectedError("not_found", f"blobs/{digest}: no replica has an intact copy")
+    return Response([content])
+
+
+async def _find_blob(replica: Replica, digest: str) -> bytes | None:
     with contextlib.suppress(StorageError, UnavailableError):  # A blob may still be readable.
-        if content := await context.replica.chain.find_bank_policy(digest):
-            return Response([content])
-    try:
-        return Response([await context.replica.read_blob(digest)])
-    except BlobNotFoundError as error:
-        raise RejectedError("not_found", str(error)) from None
+        if content := await replica.chain.find_bank_policy(digest):
+            return content
+    with contextlib.suppress(BlobNotFoundError):
+        return await replica.read_blob(digest)
+    return None
 
 
 @ROUTES.add_route("POST", "/v1/proofs", "bank", "operator")

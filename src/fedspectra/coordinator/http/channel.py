@@ -24,7 +24,7 @@ class Kind(IntEnum):
     BODY = 1
     """Worker: the result of `Connection.receive_body`, or its `UnavailableError`."""
     DISCONNECT = 2
-    """Worker: None. The request's connection has ended."""
+    """Worker: None. The request's connection has ended, or its `STREAM` has been sent."""
     LOG = 3
     """Worker: a `logging.LogRecord`, which belongs to no request."""
     READ = 4
@@ -35,6 +35,15 @@ class Kind(IntEnum):
     """Replica: the fields of a `Response`."""
     PING = 7
     """Replica: None, for no request. The worker returns it."""
+    SPOOL = 8
+    """Replica: the argument of `Connection.spool_body`. The worker must answer with `BODY`."""
+    STREAM = 9
+    """Replica: the fields of a `Response` that has `on_finish`, with the keys of its parts."""
+    PART = 10
+    """Replica: the content of a part of `STREAM` replies, or None once none has it. The message has
+    the part's key in place of a request's number."""
+    ABORT = 11
+    """Replica: None. The worker must end the request's connection."""
 
 
 MessageHandler = Callable[[Kind, int, Any], None]

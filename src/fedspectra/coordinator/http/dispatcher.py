@@ -9,8 +9,9 @@ import functools
 import logging
 import pickle
 import time
-from collections import deque
+from collections import Counter, deque
 from http import HTTPStatus
+from pathlib import Path
 from typing import Any
 
 from multidict import CIMultiDict, MultiDict
@@ -55,14 +56,24 @@ class _WorkerConnection:
     async def receive_body(self, parse: BodyParser[Any] | None) -> list[bytes] | ParsedBody:
         if self._small_body is not None:
             return [self._small_body]
-        self.body = asyncio.Future()
-        self._channel.send_message(Kind.READ, self.request_id, parse)
-        if isinstance(result := await self.body, Exception):
-            raise result
-        return result
+        return await self._request_body(Kind.READ, parse)
+
+    async def spool_body(self, directory: Path) -> None:
+        if self._small_body is None:
+            await self._request_body(Kind.SPOOL, directory)
 
     def send_interim_reply(self, status: HTTPStatus) -> None:
         self._channel.send_message(Kind.INTERIM, self.request_id, status)
+
+    def abort(self) -> None:
+        self._channel.send_message(Kind.ABORT, self.request_id)
+
+    async def _request_body(self, kind: Kind, payload: object) -> list[bytes] | ParsedBody:
+        self.body = asyncio.Future()
+        self._channel.send_message(kind, self.request_id, payload)
+        if isinstance(result := await self.body, Exception):
+            raise result
+        return result
 
 
 class Dispatcher:
@@ -74,6 +85,9 @@ class Dispatcher:
         self._queue: deque[_WorkerConnection] = deque()
         self._polls: deque[tuple[float, _WorkerConnection]] = deque()
         """Each with the time from which no other request passes it."""
+        self._streams: dict[int, Response] = {}
+        self._stream_counts: Counter[int] = Counter()
+        """By the `id` of each part that the worker holds: the number of `_streams` with it."""
         self._loop = asyncio.get_running_loop()
 
     def apply_message(self, kind: Kind, request_id: int, payload: Any) -> None:
@@ -81,6 +95,8 @@ class Dispatcher:
             self._queue_request(_WorkerConnection(self._channel, request_id, payload))
         elif kind is Kind.LOG:
             logging.getLogger(payload.name).handle(payload)
+        elif kind is Kind.DISCONNECT and request_id in self._streams:
+            self._finish_stream(request_id)
         elif request_id not in self._connections:
             pass  # The response has crossed this message.
         elif kind is Kind.DISCONNECT:
@@ -91,6 +107,8 @@ class Dispatcher:
     def cancel_requests(self) -> None:
         for request_id in [*self._connections]:
             self._cancel_request(request_id)
+        for request_id in [*self._streams]:
+            self._finish_stream(request_id)
 
     def _cancel_request(self, request_id: int) -> None:
         if task := self._connections.pop(request_id).task:
@@ -123,6 +141,27 @@ class Dispatcher:
         except Exception:
             logger.exception("%s %s failed", request.method, request.path)
             response = Response(status=HTTPStatus.INTERNAL_SERVER_ERROR)
-        self._connections.pop(request_id, None)
-        fields = response.parts, response.content_type, response.status, response.headers
-        self._channel.send_message(Kind.RESPONSE, request_id, fields)
+        is_connected = self._connections.pop(request_id, None) is not None
+        fields = response.content_type, response.status, response.headers
+        if response.on_finish is None:
+            self._channel.send_message(Kind.RESPONSE, request_id, (response.parts, *fields))
+        elif is_connected:
+            self._streams[request_id] = response
+            for part in response.parts:
+                if not self._stream_counts[id(part)]:
+                    self._channel.send_message(Kind.PART, id(part), part)
+                self._stream_counts[id(part)] += 1
+            keys = [*map(id, response.parts)]
+            self._channel.send_message(Kind.STREAM, request_id, (keys, *fields))
+        else:
+            response.on_finish()
+
+    def _finish_stream(self, request_id: int) -> None:
+        response = self._streams.pop(request_id)
+        for key in map(id, response.parts):
+            self._stream_counts[key] -= 1
+            if not self._stream_counts[key]:
+                del self._stream_counts[key]
+                self._channel.send_message(Kind.PART, key)
+        assert response.on_finish
+        response.on_finish()

@@ -1,12 +1,15 @@
 """Requests and responses. Every body has a Content-Length."""
 
 import asyncio
+import contextlib
 import functools
 import re
-from collections.abc import Awaitable, Callable, Mapping, Sequence
+import tempfile
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from http import HTTPStatus
-from typing import Any, NamedTuple, Protocol, TypeVar
+from pathlib import Path
+from typing import IO, Any, NamedTuple, Protocol, TypeVar
 
 import msgspec
 from aiohttp import web
@@ -30,6 +33,8 @@ BodyParser = Callable[[bytes], Result]
 """A pure function that can be pickled, so that a worker process can call it."""
 
 JSON_TYPE = "application/json"
+LARGE_REPLY_BYTES = 256 << 10
+"""A reply up to this size is copied into the buffers of its connection at once."""
 
 _VERSION_HEADERS = {RELEASE_HEADER: RELEASE, PROTOCOL_HEADER: str(PROTOCOL_VERSION)}
 _USER_AGENT_PATTERN = re.compile(r"fedspectra/([0-9][0-9A-Za-z.+!-]{0,63})")
@@ -37,6 +42,7 @@ _UPLOAD_GRACE_PERIOD = 10.0
 _MIN_UPLOAD_BYTES_PER_SECOND = 32 << 10
 _UPLOAD_INACTIVITY_TIMEOUT = 10.0
 """A connection that was dropped without a reset holds its share of the memory for this long."""
+_SPOOL_CHUNK_BYTES = 256 << 10
 _SMALL_BODY_BYTES = 16 << 10
 _INLINE_PARSING_BYTES = 128 << 10
 """Below this size, handing the work to a thread costs more than doing it."""
@@ -78,8 +84,14 @@ class Connection(Protocol):
     async def receive_body(self, parse: BodyParser[Any] | None) -> list[bytes] | ParsedBody:
         """Return the pieces of the body, or the result of `parse` if a worker has computed it."""
 
+    async def spool_body(self, directory: Path) -> None:
+        """Receive the body into a temporary file in `directory`, for `receive_body`."""
+
     def send_interim_reply(self, status: HTTPStatus) -> None:
         """Send a 1xx reply."""
+
+    def abort(self) -> None:
+        """End the connection, with any reply in progress."""
 
 
 class LocalConnection:
@@ -100,6 +112,7 @@ class LocalConnection:
         )
         self._content = request.content
         self._transport = request.transport
+        self._spool: IO[bytes] | None = None
 
     def take_small_body(self) -> bytes | None:
         """Return the body if it is small and has arrived, in place of `receive_body`."""
@@ -107,22 +120,56 @@ class LocalConnection:
         return self._content.read_nowait() if is_ready else None
 
     async def receive_body(self, parse: BodyParser[Any] | None) -> list[bytes]:
+        if self._spool:
+            with _convert_spool_errors():
+                return [await asyncio.to_thread(self._spool.read)]
+        async with self._limit_upload_time():
+            return await read_chunks(self._content, _UPLOAD_INACTIVITY_TIMEOUT)
+
+    async def spool_body(self, directory: Path) -> None:
+        with _convert_spool_errors():
+            self._spool = spool = tempfile.TemporaryFile(dir=directory)  # noqa: SIM115
+            async with self._limit_upload_time():
+                while not self._content.at_eof():
+                    async with asyncio.timeout(_UPLOAD_INACTIVITY_TIMEOUT):
+                        chunk = await self._content.read(_SPOOL_CHUNK_BYTES)
+                    await asyncio.to_thread(spool.write, chunk)
+            await asyncio.to_thread(spool.seek, 0)
+
+    def delete_spool(self) -> None:
+        if self._spool:
+            with contextlib.suppress(OSError):  # A failed write is repeated here.
+                self._spool.close()
+
+    def send_interim_reply(self, status: HTTPStatus) -> None:
+        if not self._transport.is_closing():  # aiohttp has no method for this.
+            self._transport.write(f"HTTP/1.1 {status.value} {status.phrase}\r\n\r\n".encode())
+
+    def abort(self) -> None:
+        self._transport.abort()
+
+    @contextlib.asynccontextmanager
+    async def _limit_upload_time(self) -> AsyncIterator[None]:
         if self.head.headers.get("Expect", "").lower() == "100-continue":
             self.send_interim_reply(HTTPStatus.CONTINUE)
         length = self.head.content_length
         timeout = _UPLOAD_GRACE_PERIOD + length / _MIN_UPLOAD_BYTES_PER_SECOND
         try:
             async with asyncio.timeout(timeout):
-                return await read_chunks(self._content, _UPLOAD_INACTIVITY_TIMEOUT)
+                yield
         except (TimeoutError, ConnectionError):
             raise UnavailableError(
                 f"{length} bytes did not arrive within {timeout:.0f} s, or paused "
                 f"for {_UPLOAD_INACTIVITY_TIMEOUT:g} s"
             ) from None
 
-    def send_interim_reply(self, status: HTTPStatus) -> None:
-        if not self._transport.is_closing():  # aiohttp has no method for this.
-            self._transport.write(f"HTTP/1.1 {status.value} {status.phrase}\r\n\r\n".encode())
+
+@contextlib.contextmanager
+def _convert_spool_errors() -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        raise UnavailableError(f"cannot keep the request's body on disk: {error}") from error
 
 
 class Request:
@@ -137,6 +184,7 @@ class Request:
         self.check_access: Callable[[Request], None] | None = None
         """Called once the body has arrived, because the key may have been revoked meanwhile."""
         self.send_interim_reply = connection.send_interim_reply
+        self.abort_connection = connection.abort
         self._connection = connection
 
     def check_length(self, max_bytes: int) -> None:
@@ -146,6 +194,11 @@ class Request:
                 "too_large",
                 f"the request has {self.content_length} bytes; the limit is {max_bytes}",
             )
+
+    async def spool_body(self, directory: Path) -> None:
+        """Receive the body into a temporary file in `directory`. A later read returns it."""
+        self.unread_bytes = 0
+        await self._connection.spool_body(directory)
 
     async def read_body(self, max_bytes: int = MAX_CONTROL_BYTES) -> bytes:
         return b"".join(await self.read_parts(max_bytes))
@@ -196,6 +249,8 @@ class Response:
     content_type: str = "application/octet-stream"
     status: int = 200
     headers: dict[str, str] = field(default_factory=dict)
+    on_finish: Callable[[], None] | None = None
+    """If set, sending has a timeout, and this is called once when it has ended in any way."""
 
     def __post_init__(self) -> None:
         self.headers = self.headers | _VERSION_HEADERS

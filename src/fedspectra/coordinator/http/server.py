@@ -1,9 +1,10 @@
 """Serving a request handler over mutual TLS."""
 
+import asyncio
 import contextlib
 import socket
 import ssl
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 
 from aiohttp import web
 
@@ -17,10 +18,12 @@ from fedspectra.coordinator.http.messages import (
 )
 from fedspectra.coordinator.http.worker_pool import WorkerPool
 from fedspectra.protocol.wire import USER_AGENT, RejectedError
-from fedspectra.transport.bodies import create_payload
+from fedspectra.transport.bodies import create_payload, iterate_chunks
 
 _IDLE_TIMEOUT = 3600.0
 _SHUTDOWN_TIMEOUT = 1.0
+_SEND_INACTIVITY_TIMEOUT = 120.0
+"""A socket takes more data only once its reader has freed a third of a buffer of up to 4 MiB."""
 _READ_BUFFER_BYTES = 64 << 10
 """Until a handler reads a body, TCP flow control holds back what exceeds twice this size."""
 
@@ -46,21 +49,31 @@ async def open_server(
 ) -> AsyncIterator[TlsListener]:
     """Serve the connections that the result is given, and end them after the block."""
 
-    async def answer_request(request: web.BaseRequest) -> web.Response:
+    async def answer_request(request: web.BaseRequest) -> web.StreamResponse:
         try:
-            response = await create_response(LocalConnection(request))
+            connection = LocalConnection(request)
+            try:
+                response = await create_response(connection)
+            finally:
+                connection.delete_spool()
         except RejectedError as error:
             response = create_error_response(error)
         headers = {
             "Server": USER_AGENT,
             "Content-Type": response.content_type,
             "Content-Length": str(response.content_length),
-        }
-        return web.Response(
-            body=create_payload(response.parts),
-            status=response.status,
-            headers=headers | response.headers,
-        )
+        } | response.headers
+        if response.on_finish is None:
+            body = create_payload(response.parts)
+            return web.Response(body=body, status=response.status, headers=headers)
+        stream = web.StreamResponse(status=response.status, headers=headers)
+        try:
+            await _send_parts(request, stream, () if request.method == "HEAD" else response.parts)
+        except (TimeoutError, ConnectionError):
+            connection.abort()
+        finally:
+            response.on_finish()
+        return stream
 
     server = web.Server(
         answer_request,
@@ -81,3 +94,13 @@ async def open_server(
                 connection.transport.abort()
         await server.shutdown(_SHUTDOWN_TIMEOUT)
         await acceptor.wait_closed()
+
+
+async def _send_parts(
+    request: web.BaseRequest, stream: web.StreamResponse, parts: Sequence[bytes]
+) -> None:
+    await stream.prepare(request)
+    async with contextlib.aclosing(iterate_chunks(parts)) as chunks:
+        async for chunk in chunks:
+            async with asyncio.timeout(_SEND_INACTIVITY_TIMEOUT):
+                await stream.write(chunk)

@@ -49,6 +49,8 @@ class _Forwarder(logging.handlers.QueueHandler):
         self._request_ids = itertools.count()
         self._requests: dict[int, tuple[LocalConnection, asyncio.Future[Response]]] = {}
         self._reads: dict[int, asyncio.Task[None]] = {}
+        self._parts: dict[int, bytes] = {}
+        self._streams: dict[int, LocalConnection] = {}
 
     def enqueue(self, record: logging.LogRecord) -> None:
         self._loop.call_soon_threadsafe(self._channel.send_message, Kind.LOG, -1, record)
@@ -65,31 +67,64 @@ class _Forwarder(logging.handlers.QueueHandler):
             Kind.REQUEST, request_id, (*fields, connection.take_small_body())
         )
         try:
-            return await response
+            try:
+                return await response
+            finally:
+                del self._requests[request_id]
+                # aiohttp discards the rest of the body, which it cannot while another task reads.
+                if (read := self._reads.pop(request_id, None)) and read.cancel():
+                    await asyncio.wait([read])
         except asyncio.CancelledError:
-            self._channel.send_message(Kind.DISCONNECT, request_id)
+            self._finish_request(request_id)
             raise
-        finally:
-            del self._requests[request_id]
-            # aiohttp discards the rest of the body, which it cannot while another task reads.
-            if (read := self._reads.pop(request_id, None)) and read.cancel():
-                await asyncio.wait([read])
+
+    def _finish_request(self, request_id: int) -> None:
+        self._streams.pop(request_id, None)
+        self._channel.send_message(Kind.DISCONNECT, request_id)
 
     def apply_message(self, kind: Kind, request_id: int, payload: Any) -> None:
         if kind is Kind.PING:
             self._channel.send_message(kind, request_id)
-        if request_id not in self._requests:
-            return
+        elif kind is Kind.PART and payload is None:
+            del self._parts[request_id]
+        elif kind is Kind.PART:
+            self._parts[request_id] = payload
+        elif kind is Kind.ABORT and request_id in self._streams:
+            self._streams[request_id].abort()
+        elif request_id in self._requests:
+            self._apply_reply(kind, request_id, payload)
+
+    def _apply_reply(self, kind: Kind, request_id: int, payload: Any) -> None:
         connection, response = self._requests[request_id]
         if response.done():
             return
         if kind is Kind.RESPONSE:
             response.set_result(Response(*payload))
+        elif kind is Kind.STREAM:
+            keys, content_type, status, headers = payload
+            parts, self._streams[request_id] = [self._parts[key] for key in keys], connection
+            on_finish = functools.partial(self._finish_request, request_id)
+            response.set_result(Response(parts, content_type, status, headers, on_finish))
+        elif kind is Kind.ABORT:
+            connection.abort()
+        elif kind is Kind.SPOOL:
+            spool = self._spool_body(request_id, connection, payload)
+            self._reads[request_id] = asyncio.create_task(spool)
         elif kind is Kind.INTERIM:
             connection.send_interim_reply(payload)
         else:
             read = self._send_body(request_id, connection, payload)
             self._reads[request_id] = asyncio.create_task(read)
+
+    async def _spool_body(
+        self, request_id: int, connection: LocalConnection, directory: Path
+    ) -> None:
+        try:
+            await connection.spool_body(directory)
+        except Exception as error:
+            self._channel.send_message(Kind.BODY, request_id, UnavailableError(str(error)))
+        else:
+            self._channel.send_message(Kind.BODY, request_id, [])
 
     async def _send_body(
         self, request_id: int, connection: LocalConnection, parse: BodyParser[Any] | None

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import time
-from collections import deque
+from collections import OrderedDict
 from collections.abc import Set
 from typing import NamedTuple
 
@@ -102,7 +102,7 @@ class Acceptor:
         self._active_batch_count = 0
         self._batch_may_start = Signal()
         self._next_partial_batch_at = 0.0
-        self._queue: deque[_Submission] = deque()
+        self._queue: OrderedDict[asyncio.Future[None], _Submission] = OrderedDict()
         self._queued = asyncio.Event()
         self._unwritten_notes: dict[tuple[type, ClientId], StaleRejection | Deferral] = {}
         self._write_notes = CoalescedCall(self._append_notes)
@@ -133,11 +133,14 @@ class Acceptor:
                 case Admission.REJECT_STALE:
                     raise await self._reject_stale(update.key)
             attempted = asyncio.get_running_loop().create_future()
-            self._queue.append(_Submission(update, attempted, time.monotonic()))
+            self._queue[attempted] = _Submission(update, attempted, time.monotonic())
             self._queued.set()
             if self._active_batch_count and self._can_start_batch():
                 self._batch_may_start.notify()
-            await attempted
+            try:
+                await attempted
+            finally:  # The body of a cancelled request is in no budget.
+                self._queue.pop(attempted, None)
 
     async def accept_deferred_update(self, update: ValidatedUpdate) -> Receipt:
         """Repeat `accept_update` until the round can use `update`, or `DEFERRAL_TIMEOUT`."""
@@ -331,14 +334,15 @@ class Acceptor:
         """Return whether arrivals pause after many updates, or the first has waited too long."""
         state, now = self._metadata.view.state, time.monotonic()
         missing_count = len(state.account_counts) - len(state.updates)
-        return now - self._queue[0].queued_at > _MAX_DISK_BOUND_DELAY or (
-            now - self._queue[-1].queued_at > _DISK_BOUND_QUIET_PERIOD
+        first, last = next(iter(self._queue.values())), next(reversed(self._queue.values()))
+        return now - first.queued_at > _MAX_DISK_BOUND_DELAY or (
+            now - last.queued_at > _DISK_BOUND_QUIET_PERIOD
             and len(self._queue) >= _MIN_DISK_BOUND_SHARE * missing_count
         )
 
     def _get_batch_length(self) -> int:
         """Return how many updates of the first queued one's size fill a batch."""
-        update_bytes = len(self._queue[0].update.body) if self._queue else 1
+        update_bytes = len(next(iter(self._queue.values())).update.body) if self._queue else 1
         if self._load.is_disk_bound():
             max_bytes = _MAX_SEGMENT_BYTES
         elif self._load.needs_admission():
@@ -354,7 +358,7 @@ class Acceptor:
         submissions: list[_Submission] = []
         byte_count, length = 0, self._get_batch_length()
         while self._queue and byte_count < _MAX_SEGMENT_BYTES and len(submissions) < length:
-            submission = self._queue.popleft()
+            _, submission = self._queue.popitem(last=False)
             if submission.attempted.cancelled():
                 continue
             if self._decide_recording(basis, submission.update) is Admission.RECORD:

@@ -19,10 +19,12 @@ from fedspectra.coordinator.rounds.records import Head
 from fedspectra.coordinator.rounds.sealing import PUNCTUAL_STALENESS
 from fedspectra.coordinator.storage.lost_headers import recover_parent_header
 from fedspectra.coordinator.storage.replication import BlobNotFoundError, ReplicatedStore
+from fedspectra.coordinator.work import charge_tokens
 from fedspectra.detection.explanation import find_monitoring_limit
 from fedspectra.protocol.base import ClientId, Digest, compute_digest
 from fedspectra.protocol.errors import VerificationError
 from fedspectra.protocol.evidence import FeedStatus
+from fedspectra.protocol.limits import DECODED_BYTES_PER_TOKEN
 from fedspectra.protocol.model import ModelSpec
 from fedspectra.protocol.pack_format import DIGEST_BYTES, Link
 from fedspectra.protocol.policy import Policy, RoundPolicy, encode_bank_policy
@@ -462,7 +464,9 @@ class VersionChain:
         return manifest.policy, _decode_entries(header, manifest.contributors)
 
     async def _read_manifest(self, header: VersionHeader) -> _ManifestOutline:
-        return decode_message(await self._store.read_blob(header.manifest_digest), _ManifestOutline)
+        content = await self._store.read_blob(header.manifest_digest)
+        charge_tokens(len(content) / DECODED_BYTES_PER_TOKEN)
+        return decode_message(content, _ManifestOutline)
 
 
 def _decode_entries(header: VersionHeader, contents: list[msgspec.Raw]) -> dict[ClientId, Entry]:

@@ -93,21 +93,21 @@ class DiskStore:
         self.segment_directory = data_directory / "segments"
         self.checkpoint_path = data_directory / CHECKPOINT_FILE
         self._lost_directory = data_directory / "lost"
-        self._staging_directory = data_directory / "staging"
+        self.staging_directory = data_directory / "staging"
         create_directory(data_directory)
         self._directories = (
             self._blob_directory,
             data_directory / "packs",
             self.segment_directory,
             self._lost_directory,
-            self._staging_directory,
+            self.staging_directory,
         )
         for directory in self._directories:
             directory.mkdir(exist_ok=True)
         sync_directory(data_directory)
         self.lost_names = {path.name for path in self._lost_directory.iterdir()}
         """The files for which no start waits, because every replica has lacked them."""
-        self._abandoned_paths = list(self._staging_directory.glob(f"*{_STAGED_SUFFIX}"))
+        self._abandoned_paths = list(self.staging_directory.glob(f"*{_STAGED_SUFFIX}"))
         # Single files are deleted in favor of packs, whose renames a crash may have left unsynced.
         sync_directory(data_directory / "packs")
         self.packs = PackDirectory(data_directory / "packs")
@@ -122,7 +122,7 @@ class DiskStore:
 
         `lost/` and `staging/` hold no committed file, so they are created again instead.
         """
-        for directory in (self._lost_directory, self._staging_directory):
+        for directory in (self._lost_directory, self.staging_directory):
             with suppress(OSError):
                 self._blob_directory.stat()  # An emptied data directory must stay empty.
                 directory.mkdir(0o700)
@@ -282,7 +282,7 @@ class DiskStore:
         With `may_be_torn`, a crash can leave a new file incomplete. One commit of the file system's
         journal then covers both its content and its name.
         """
-        staged_path = self._staging_directory / f"{uuid.uuid4().hex}{_STAGED_SUFFIX}"
+        staged_path = self.staging_directory / f"{uuid.uuid4().hex}{_STAGED_SUFFIX}"
         try:
             with self.timer.measure_write(sum(map(len, parts))):
                 with staged_path.open("xb", buffering=0) as file:

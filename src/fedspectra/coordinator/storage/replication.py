@@ -10,6 +10,7 @@ from fedspectra.coordinator.rounds.records import Batch
 from fedspectra.coordinator.storage.disk import DiskStore, is_intact_segment
 from fedspectra.coordinator.storage.peers import BlobNotFoundError as BlobNotFoundError
 from fedspectra.coordinator.storage.peers import PeerFiles
+from fedspectra.coordinator.work import TOKEN_CONSUMER
 from fedspectra.protocol.base import Buffer, Digest, compute_digest
 from fedspectra.protocol.errors import StorageError, UnavailableError
 from fedspectra.protocol.pack_format import VersionRange, is_intact_pack
@@ -20,6 +21,7 @@ _MAX_HEADER_COUNT = 1000
 _TYPICAL_BLOB_BYTES = 2 << 20
 _CONCURRENT_SEGMENT_RECOVERIES = 6
 _CONCURRENT_PACK_RECOVERIES = 4
+_CONCURRENT_LIMITED_READS = 4
 _TYPICAL_PACK_BYTES = 64 << 20
 
 
@@ -39,6 +41,7 @@ class ReplicatedStore:
         self.peers = peers
         self._recovery_locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
         self._segment_recoveries = asyncio.Semaphore(_CONCURRENT_SEGMENT_RECOVERIES)
+        self._limited_reads = asyncio.Semaphore(_CONCURRENT_LIMITED_READS)
         self._pack_recoveries = asyncio.Semaphore(_CONCURRENT_PACK_RECOVERIES)
 
     async def store_segment(self, name: str, parts: Sequence[Buffer]) -> None:
@@ -162,9 +165,12 @@ class ReplicatedStore:
 
         If the local file cannot be read, it may be intact, so the error is not `BlobNotFoundError`.
         """
+        # The banks' requests take few of the threads, each of which may hold a large file.
+        slot = self._limited_reads if TOKEN_CONSUMER.get() else contextlib.nullcontext()
         with contextlib.suppress(StorageError):
-            if (content := await asyncio.to_thread(read_copy)) is not None:
-                return content
+            async with slot:
+                if (content := await asyncio.to_thread(read_copy)) is not None:
+                    return content
         async with self._recovery_locks.setdefault(path, asyncio.Lock()):
             await self.peers.wait_for_file(path)
             read_error = None

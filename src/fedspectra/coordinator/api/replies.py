@@ -1,0 +1,99 @@
+"""Bounds the memory of the large replies that banks and observers are reading."""
+
+import asyncio
+from collections import defaultdict
+from collections.abc import Callable
+from dataclasses import dataclass
+from functools import partial
+from itertools import accumulate
+
+from fedspectra.coordinator.http.messages import LARGE_REPLY_BYTES, Request, Response
+from fedspectra.protocol.errors import UnavailableError
+from fedspectra.protocol.limits import MAX_CONCURRENT_REQUESTS
+from fedspectra.protocol.wire import RejectedError
+
+REPLY_BUDGET_BYTES = 256 << 20
+"""No further content is admitted from this size on, apart from the latest model. Beyond twice this
+size, the readers of the oldest content lose their connections."""
+_PARTY_BUDGET_BYTES = REPLY_BUDGET_BYTES // 4
+_CHECK_INTERVAL = 0.5
+
+
+@dataclass(eq=False, slots=True)
+class _SharedPart:
+    content: bytes
+    reader_count: int = 0
+
+
+class ReplyTracker:
+    """Holds one copy of each large part, and ends the replies of a revoked party.
+
+    `check_access` raises `RejectedError` if the sender of a request has been revoked.
+    """
+
+    def __init__(self, check_access: Callable[[Request], None]) -> None:
+        self.byte_count = 0
+        self._check_access = check_access
+        self._parts: list[_SharedPart] = []
+        """Oldest first."""
+        self._replies: defaultdict[str, dict[Request, list[_SharedPart]]] = defaultdict(dict)
+        """By the key digest of their reader."""
+
+    def start_reply(self, request: Request, response: Response, latest_model: bytes) -> None:
+        """Count `response` until it is sent, or raise if that would exceed a limit."""
+        if response.content_length <= LARGE_REPLY_BYTES:
+            return
+        replies, name = self._replies[request.identity.key_digest], request.identity.name
+        if len(replies) >= MAX_CONCURRENT_REQUESTS:
+            raise RejectedError("rate_limited", f"{name} has {len(replies)} replies left to read")
+        parts = [self._find_part(content, latest_model) for content in response.parts]
+        large_parts = [each for each in parts if len(each.content) > LARGE_REPLY_BYTES]
+        if any(not (each.reader_count or each.content is latest_model) for each in large_parts):
+            held_parts = {part for each in replies.values() for part in each}
+            if sum(len(each.content) for each in held_parts) >= _PARTY_BUDGET_BYTES:
+                raise RejectedError("rate_limited", f"{name} has large replies left to read")
+            if self.byte_count >= REPLY_BUDGET_BYTES:
+                raise UnavailableError(f"replies of {self.byte_count} bytes are in progress")
+        for part in large_parts:
+            if not part.reader_count:
+                self._parts.append(part)
+                self.byte_count += len(part.content)
+            part.reader_count += 1
+        replies[request] = large_parts
+        response.parts = [each.content for each in parts]
+        response.on_finish = partial(self._finish_reply, request)
+
+    async def run(self) -> None:
+        """Abort the replies of revoked parties and those beyond the budget, until cancelled."""
+        while True:
+            await asyncio.sleep(_CHECK_INTERVAL)
+            self.abort_replies()
+
+    def abort_replies(self) -> None:
+        totals = accumulate(len(part.content) for part in reversed(self._parts))
+        kept_count = sum(total <= 2 * REPLY_BUDGET_BYTES for total in totals)
+        excess_parts = set(self._parts[: -max(kept_count, 1)])
+        for replies in self._replies.values():
+            for request, parts in replies.items():
+                if not (excess_parts.isdisjoint(parts) and self._has_access(request)):
+                    request.abort_connection()
+
+    def _has_access(self, request: Request) -> bool:
+        try:
+            self._check_access(request)
+        except RejectedError:
+            return False
+        return True
+
+    def _find_part(self, content: bytes, latest_model: bytes) -> _SharedPart:
+        for part in self._parts:
+            if part.content == content:
+                return part
+        return _SharedPart(latest_model if content == latest_model else content)
+
+    def _finish_reply(self, request: Request) -> None:
+        for part in self._replies[request.identity.key_digest].pop(request):
+            part.reader_count -= 1
+            if not part.reader_count:
+                self.byte_count -= len(part.content)
+                self._parts.remove(part)
