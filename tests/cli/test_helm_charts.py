@@ -117,9 +117,15 @@ def test_rendered_pods_form_a_consortium(tmp_path, monkeypatch):
         west.start_containers(stack, "livenessProbe")
         with ExitStack() as first_run:
             north.start_containers(first_run, "readinessProbe")
-        # A restart keeps the kit on the volume, whatever the Secret has.
-        (north.directory / "kit-secret/private.key").write_text("replaced")
+        # A restart copies only the files that have changed in the Secret.
+        renewed_path = north.directory / "kit/current/certificate.pem"
+        run_command("fedspectra", "renew", "kits/operator", renewed_path)
+        renewed = renewed_path.read_bytes()
+        with (key_path := north.directory / "kit-secret/private.key").open("a") as file:
+            file.write("\n")
         north.start_containers(stack, "readinessProbe")
+        assert renewed_path.read_bytes() == renewed
+        assert renewed_path.with_name("private.key").read_bytes() == key_path.read_bytes()
 
         run_command("fedspectra", "request-certificate", "request")
         arguments = ["request/request.pem", "--account-count=500", "--output=enrollment"]

@@ -14,6 +14,7 @@ from fedspectra.operator.verification import verify_replica
 from fedspectra.protocol.errors import ConfigurationError, UnavailableError
 from fedspectra.protocol.wire import RejectedError
 from tests.support.coordinator.cluster import run_cluster
+from tests.support.coordinator.restore.replicated_state import set_quorum
 from tests.support.coordinator.restore.steps import (
     get_audit_actions,
     launch_replicas,
@@ -163,4 +164,26 @@ async def test_receipt_from_before_a_skip_counts_in_its_round(tmp_path, replica_
         assert [each.weight for each in manifest.contributors] == pytest.approx([0.5, 0.5])
         assert await cluster.submit("a", 0) == receipt
         assert (await cluster.run_round(latest, *BANKS)).round == latest + 1
+        await verify_replica(cluster.addresses[0].url, cluster.get_kit_directory("operator"))
+
+
+async def test_set_policy_ends_a_stall_whose_skip_is_pending(tmp_path):
+    options = {"quorum_percent": 100, "round_deadline": 0}
+    async with run_cluster(tmp_path, {"a": 9, "b": 1}, **options) as cluster:
+        replica, receipt = cluster.replicas[0], await cluster.submit("a", 0)
+        replica.member.loss_queue.add_unproven_start(1)
+        await replica.metadata.write_barrier()
+
+        await set_quorum(cluster, 60)
+
+        await wait_until(lambda: len(replica.chain.versions) == 5)
+        headers = [await replica.read_header(version) for version in replica.chain.versions]
+        assert [each.origin for each in headers[1:]] == [
+            "restore",
+            "rollback",
+            "training",
+            "restore",
+        ]
+        assert (headers[3].round, headers[3].contributor_count) == (receipt.round, 1)
+        assert await cluster.submit("a", 0) == receipt
         await verify_replica(cluster.addresses[0].url, cluster.get_kit_directory("operator"))

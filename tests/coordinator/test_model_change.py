@@ -9,6 +9,7 @@ from fedspectra.protocol.errors import UnavailableError
 from fedspectra.protocol.tensors import decode_tensors
 from fedspectra.protocol.wire import RejectedError
 from tests.support.coordinator.model_changes import (
+    LARGER,
     MODEL,
     SMALLER,
     WIDER,
@@ -175,3 +176,34 @@ async def test_restore_keeps_a_later_rollback_to_another_model(tmp_path):
 
         assert await operator.get_model(102) == await operator.get_model(2)
         assert (await consortium.run_round(102)).policy.model == MODEL
+
+
+@pytest.mark.parametrize("model", [SMALLER, LARGER])
+async def test_update_of_a_model_that_a_restore_has_dropped_is_stale(tmp_path, model):
+    async with run_consortium(tmp_path) as consortium:
+        await back_up(consortium.cluster)
+        await consortium.switch_model(model)
+        await stop_cluster(consortium.cluster, 0)
+        await restore_cluster(consortium.cluster, 100, "backup")
+
+        with pytest.raises(RejectedError) as error:
+            await consortium.submit("a", 3, model)
+
+        assert error.value.code == "stale"
+
+
+async def test_restore_does_not_propose_a_model_that_a_rollback_has_withdrawn(tmp_path):
+    async with run_consortium(tmp_path) as consortium:
+        cluster = consortium.cluster
+        await consortium.propose_model(SMALLER)
+        await back_up(cluster)
+        await consortium.run_round(1, a=1, b=1)
+        await cluster.wait_for_manifest(3)
+        await consortium.operator.roll_back(2)
+        await cluster.wait_for_manifest(5)
+        await stop_cluster(cluster)
+
+        await restore_cluster(cluster, 100, "backup", discard_later_data=True)
+
+        policy = cluster.replicas[0].chain.latest.policy
+        assert (policy.model, policy.proposal) == (MODEL, UNSET)

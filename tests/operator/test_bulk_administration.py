@@ -14,6 +14,7 @@ from fedspectra.client.participant import Participant
 from fedspectra.operator import OperatorClient, client
 from fedspectra.operator.applications import read_applications
 from fedspectra.operator.certificates import enroll_banks, renew_bank_certificates, write_request
+from fedspectra.operator.client import EnrollmentRequest
 from fedspectra.pki import layout
 from fedspectra.pki.authority import Authority, encode_certificate, read_certificate
 from fedspectra.protocol.errors import FedspectraError, InputError, VerificationError
@@ -134,3 +135,47 @@ async def test_running_client_installs_its_renewed_certificate(tmp_path, operato
         )
     await operator.revoke("a")
     assert await renew_bank_certificates(operator) == (0, ["b"])
+
+
+async def test_repeated_enrollment_suspends_only_the_new_banks(operator):
+    requests = {name: EnrollmentRequest(1, name * 64, None, True) for name in "cd"}
+    await operator.enroll_banks({"c": requests["c"]})
+    await operator.set_suspension("c", is_suspended=False)
+    await operator.enroll_banks(requests)
+    enrollments = await operator.get_enrollments()
+    assert (enrollments["c"].suspended, enrollments["d"].suspended) == (False, True)
+
+
+async def test_banks_with_many_codes_are_enrolled_in_requests_within_the_body_limit(operator):
+    requests = {
+        f"bank-{index}": EnrollmentRequest(
+            1, f"{index:064x}", [f"{index}-{number:050}" for number in range(256)]
+        )
+        for index in range(100)
+    }
+    await operator.enroll_banks(requests)
+    assert requests.keys() <= (await operator.get_enrollments()).keys()
+
+
+async def test_bank_with_a_read_only_kit_presents_its_renewal_after_the_expiry(
+    tmp_path, operator, monkeypatch
+):
+    kit, authority = tmp_path / "banks" / "a", Authority.load(operator.kit_directory)
+    valid = (path := kit / layout.CERTIFICATE).read_bytes()
+    key = read_certificate(path).public_key()
+    expired = authority.issue_certificate(key, "bank", "a", lifetime=timedelta(seconds=-1))
+    path.write_bytes(encode_certificate(expired))
+    source = BankSource(accounts=tmp_path / "accounts", transfers=tmp_path / "transfers")
+    config = ClientConfig(kit_directory=kit, state_directory=tmp_path / "state", source=source)
+    config.state_directory.mkdir()
+    write_certificate = renewal._write_certificate
+
+    def write_outside_kit(target, content):
+        if target.parent == kit:
+            raise PermissionError("read-only")
+        write_certificate(target, content)
+
+    monkeypatch.setattr(renewal, "_write_certificate", write_outside_kit)
+    assert [renewal.install_certificate(config, valid) for _ in range(2)] == [True, False]
+    async with Participant(kit, config.state_directory) as participant:
+        assert await participant.request_record("GET", "/v1/certificate") == valid

@@ -6,6 +6,7 @@ from aiohttp import TCPConnector
 
 from fedspectra.coordinator.consortium import allocate_local_addresses, create_consortium
 from fedspectra.pki.tls import create_client_context, create_server_context
+from fedspectra.protocol.errors import UnavailableError
 from fedspectra.protocol.model import ModelSpec
 from fedspectra.protocol.policy import Policy
 from fedspectra.transport import ConnectionPool, Transport
@@ -89,3 +90,12 @@ async def test_bank_keeps_one_connection_after_a_burst_and_a_failover(tmp_path, 
             await asyncio.gather(*(transport.request("GET", "/healthz") for _ in range(4)))
         assert len(sockets) == 12
         await wait_until(lambda: sum(not each.is_closing() for each in sockets) == 1)
+
+
+@pytest.mark.parametrize("awaits_body", [False, True])
+async def test_steady_reply_outlasts_the_timeout_only_on_request(tmp_path, awaits_body):
+    pieces = [b"HTTP/1.1 200 OK\r\nContent-Length: 40\r\n\r\n", *[b"a"] * 40]
+    async with serve_pieces(tmp_path, pieces, 0.1), Transport(tmp_path / "operator") as transport:
+        request = transport.request("GET", "/", timeout=3, awaits_body=awaits_body)
+        with contextlib.nullcontext() if awaits_body else pytest.raises(UnavailableError):
+            assert (await request).body == b"a" * 40

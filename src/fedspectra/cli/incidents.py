@@ -57,13 +57,14 @@ def acknowledge_incident(
     print(f"Acknowledged {incident_id}.")
 
 
-def find_kit_directory(path: Path) -> Path:
-    """Return `path`, or the kit that it names if it is a bank's TOML file."""
+def find_kit_directories(path: Path) -> tuple[Path, Path | None]:
+    """Return the kit `path`, or the kit and the state directory of the bank's TOML file `path`."""
     if not path.is_file():
-        return path
+        return path, None
     from fedspectra.client.config import load_client_config
 
-    return load_client_config(path).kit_directory
+    config = load_client_config(path)
+    return config.kit_directory, config.state_directory
 
 
 async def _fetch_incidents(kit: Path, timeout: float) -> "list[IncidentReport]":
@@ -71,7 +72,8 @@ async def _fetch_incidents(kit: Path, timeout: float) -> "list[IncidentReport]":
     from fedspectra.protocol.wire import decode_reply
     from fedspectra.transport import Transport
 
-    async with Transport(find_kit_directory(kit)) as transport:
+    kit_directory, state_directory = find_kit_directories(kit)
+    async with Transport(kit_directory, state_directory=state_directory) as transport:
         response = await transport.request("GET", "/v1/incidents", timeout=timeout)
     return decode_reply(response.body, list[IncidentReport])
 

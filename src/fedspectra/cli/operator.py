@@ -91,7 +91,7 @@ def enroll_directory(
     directory: Annotated[Path, typer.Argument(help="Has banks.csv, and ID.pem for each row.")],
     output: Annotated[Path, typer.Option(help="Gets a directory of files for each bank.")],
     suspended: Annotated[
-        bool, typer.Option("--suspended", help="Leave them out of the quorum until `resume`.")
+        bool, typer.Option("--suspended", help="Leave new banks out of the quorum until `resume`.")
     ] = False,
     timeout: TimeoutOption = DEFAULT_TIMEOUT,
 ) -> None:
@@ -115,8 +115,8 @@ def renew_banks(
     print(f"Renewed the certificates of {count:,} banks.")
     if other_ids:
         print(
-            f"{len(other_ids):,} banks have not run a client of this release yet, such as "
-            f"{', '.join(other_ids[:10])}. Repeat the command once they have, or use `renew`."
+            f"{len(other_ids):,} banks have an expired certificate, or have not run a client of "
+            f"this release yet, such as {', '.join(other_ids[:10])}. Use `renew` for them."
         )
 
 

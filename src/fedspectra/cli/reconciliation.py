@@ -8,7 +8,7 @@ from typing import Annotated
 import msgspec
 import typer
 
-from fedspectra.cli.incidents import find_kit_directory
+from fedspectra.cli.incidents import find_kit_directories
 from fedspectra.cli.operator import DEFAULT_TIMEOUT, JsonOption, TimeoutOption
 
 
@@ -20,7 +20,8 @@ def print_disagreements(
     """Print the counterparties, directions and hours in which a flagged bank's counts disagree."""
     from fedspectra.client.disagreements import fetch_disagreements
 
-    disagreements = asyncio.run(fetch_disagreements(find_kit_directory(kit), timeout))
+    kit_directory, state_directory = find_kit_directories(kit)
+    disagreements = asyncio.run(fetch_disagreements(kit_directory, timeout, state_directory))
     if as_json:
         print(msgspec.json.encode(disagreements or ()).decode())
         return

@@ -17,11 +17,14 @@ def encrypt_disagreements(key: BankKey, disagreements: tuple[Disagreement, ...])
 
 
 async def fetch_disagreements(
-    kit_directory: Path, timeout: float | None
+    kit_directory: Path, timeout: float | None, state_directory: Path | None = None
 ) -> tuple[Disagreement, ...] | None:
     """Return the latest list of the bank with that kit, or None if there is none under its key."""
     read_kit(kit_directory, "bank")
-    transport, request = Transport(kit_directory), MailboxRequest(reads_note=True)
+    transport, request = (
+        Transport(kit_directory, None, state_directory),
+        MailboxRequest(reads_note=True),
+    )
     try:
         body = msgspec.msgpack.encode(request)
         response = await transport.request("POST", MAILBOX_PATH, body, timeout)

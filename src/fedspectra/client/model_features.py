@@ -37,7 +37,7 @@ def apply_model_policy(config: ClientConfig) -> tuple[BankSource, WeightingPolic
 
 
 async def _fetch_version(config: ClientConfig) -> ModelVersion:
-    transport = Transport(config.kit_directory)
+    transport = Transport(config.kit_directory, state_directory=config.state_directory)
     try:
         download = await VersionClient(transport).download_version(None, _FETCH_TIMEOUT)
     finally:

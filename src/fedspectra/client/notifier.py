@@ -24,9 +24,10 @@ from fedspectra.system.files import write_atomically
 from fedspectra.tables.settings import append_toml_lines
 from fedspectra.transport import Transport
 from fedspectra.transport.configuration import ConfigurationStore
-from fedspectra.transport.webhook import deliver_notification, report_conditions
+from fedspectra.transport.webhook import OrderedDelivery, report_conditions
 
 PROBE_TIMEOUT = 5.0
+_POLL_INTERVAL = 0.5
 
 
 class _Deliveries(msgspec.Struct, kw_only=True):
@@ -120,6 +121,7 @@ class Notifier:
             await self._save_deliveries(deliveries)
         elif deliveries.receiver != receiver:
             deliveries = _Deliveries(receiver=receiver)
+        delivery = OrderedDelivery(url)
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(report_conditions(url, self._list_conditions, self._has_recovered))
             while True:
@@ -127,10 +129,13 @@ class Notifier:
                 self._has_events.clear()
                 if deliveries.add_announced_reports(self._reports):
                     await self._save_deliveries(deliveries)
-                for event in deliveries.list_pending_events(self._reports, self._version):
-                    await deliver_notification(url, event)
+                events = deliveries.list_pending_events(self._reports, self._version)
+                async for event in delivery.deliver_events(events):
                     deliveries.add_event(event)
                     await self._save_deliveries(deliveries)
+                if not deliveries.ids.issuperset(event.id for event in events):
+                    await asyncio.sleep(_POLL_INTERVAL)
+                    self._has_events.set()
 
     async def _save_deliveries(self, deliveries: _Deliveries) -> None:
         with contextlib.suppress(OSError):

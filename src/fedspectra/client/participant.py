@@ -113,6 +113,10 @@ class Participant:
                 raise
             return None
 
+    def expire_connections(self) -> None:
+        """Make later requests present a renewed certificate."""
+        self._transport.expire_connections()
+
     def yield_rounds(self) -> None:
         """Make a standby leave the following rounds to the bank's primary client."""
         if self.is_standby and not self._is_yielding:

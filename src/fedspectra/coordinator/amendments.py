@@ -71,6 +71,9 @@ async def publish_amendment(
         ):
             check_round_change(basis.state, old_rules, basis.state, new_rules)
             conditions.append(basis.compare_untrained_batches())
+        if not (basis.losses.lost_headers or basis.losses.can_commit(basis.state)):
+            await replica.losses.skip_to_floor(basis)
+            continue
         version = basis.state.version + 1
         if source_version is not None and new_model:
             lineage = (await read_lineage(chain, source_version)).republish_as(version)

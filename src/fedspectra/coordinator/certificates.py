@@ -16,12 +16,12 @@ from cryptography.x509 import load_pem_x509_certificate
 from fedspectra.coordinator.audit import read_audit_log
 from fedspectra.coordinator.etcd.gateway import EtcdError, EtcdGateway
 from fedspectra.coordinator.etcd.operations import Get, Put, create_unchanged_condition
-from fedspectra.coordinator.storage.request_size import split_by_size
 from fedspectra.pki import layout
 from fedspectra.pki.authority import CERTIFICATE_LIFETIME, encode_certificate, read_certificate
 from fedspectra.pki.identity import Identity, get_identity
 from fedspectra.protocol.base import ClientId, Digest
 from fedspectra.protocol.operator import AuditRecord
+from fedspectra.protocol.request_size import split_by_size
 
 logger = logging.getLogger(__name__)
 

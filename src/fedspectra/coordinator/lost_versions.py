@@ -17,7 +17,7 @@ from fedspectra.coordinator.restore.floor import compute_version_floor
 from fedspectra.coordinator.restore.record import read_version_floor
 from fedspectra.coordinator.storage.chain import VersionChain
 from fedspectra.coordinator.storage.lineages import read_lineage
-from fedspectra.coordinator.storage.metadata import MetadataStore
+from fedspectra.coordinator.storage.metadata import MetadataStore, StateView
 from fedspectra.coordinator.storage.proofs import read_proof_contents, save_proof
 from fedspectra.coordinator.storage.replication import ReplicatedStore
 from fedspectra.protocol.base import Digest
@@ -115,7 +115,7 @@ class LossHandler:
 
         await self._metadata.changed.wait_until(has_work)
         if not (headers := self._metadata.view.losses.lost_headers):
-            await self._skip_to_floor()
+            await self.skip_to_floor(self._metadata.view)
             return
         logger.error("%s", self.describe_halt())
         for content in headers:  # `restore` may run on any replica.
@@ -128,10 +128,9 @@ class LossHandler:
         except OSError as error:
             logger.warning("cannot save the proof of a loss outside etcd: %s", error)
 
-    async def _skip_to_floor(self) -> None:
-        """Try to publish the latest version again, above every possibly used number."""
-        basis, store = self._metadata.view, self._store
-        parent = basis.state.head
+    async def skip_to_floor(self, basis: StateView) -> None:
+        """Try to publish the head of `basis` again, above every possibly used number."""
+        parent, store = basis.state.head, self._store
         await self._chain.wait_for_version(parent.header.version)
         floor = compute_version_floor(
             self._config.kit_directory, [(parent.header.version, parent.header.committed_at)]
@@ -139,7 +138,7 @@ class LossHandler:
         optimizer_digest = parent.header.optimizer_state_digest
         content = VersionContent(
             version=floor + 1,
-            round=parent.header.round if parent.seal else floor + 1,
+            round=parent.header.round if basis.state.has_receipts else floor + 1,
             origin="restore",
             policy=self._chain.latest.policy,
             model=self._chain.latest.model,

@@ -138,6 +138,15 @@ class Replica:
         is_current = self.is_caught_up and not (self._fetch_failure or self.losses.is_blocking)
         return is_current and has_majority and not self.config.describe_exclusion()
 
+    @property
+    def is_halted(self) -> bool:
+        """Whether this replica is unready for a cause that leaves no other one ready either."""
+        is_blocked = self.metadata.is_initialized and self.losses.is_blocking
+        is_any_healthy = any(map(self.health.is_healthy, self.config.configuration.current.names))
+        return not self.is_ready and (
+            is_blocked or self.member.has_quota_alarm or not is_any_healthy
+        )
+
     def describe_unreadiness(self) -> str:
         """Return why `is_ready` is false."""
         if exclusion := self.config.describe_exclusion():

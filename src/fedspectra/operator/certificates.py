@@ -1,6 +1,8 @@
 """A bank's certificate request, the operator's answer to it, and renewal."""
 
 import logging
+import math
+import time
 from collections.abc import Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -153,17 +155,21 @@ async def enroll_banks(
 
 async def renew_bank_certificates(operator: OperatorClient) -> tuple[int, list[ClientId]]:
     """Renew through the replicas. Return the number of renewed banks, and the other banks."""
-    authority, renewed = Authority.load(operator.kit_directory), []
+    authority, renewed = Authority.load(operator.kit_directory), {}
     certificates = await operator.get_bank_certificates()
     for name, content in certificates.items():
         certificate = x509.load_pem_x509_certificate(content.encode())
         if ((identity := get_identity(certificate)).role, identity.name) != ("bank", name):
             raise VerificationError(f"a replica has sent another party's certificate for {name!r}")
-        renewed.append(encode_certificate(authority.renew_certificate(certificate)).decode())
-    await operator.publish_bank_certificates(renewed)
+        renewed[name] = encode_certificate(authority.renew_certificate(certificate)).decode()
+    # A bank whose certificate has expired cannot connect to fetch another.
+    for bank in (await operator.get_status()).clients:
+        if (bank.certificate_expires_at or math.inf) < time.time():
+            renewed.pop(bank.client_id, None)
+    await operator.publish_bank_certificates([*renewed.values()])
     enrollments = await operator.get_enrollments()
     return len(renewed), [
-        name for name, each in enrollments.items() if not (each.revoked or name in certificates)
+        name for name, each in enrollments.items() if not (each.revoked or name in renewed)
     ]
 
 

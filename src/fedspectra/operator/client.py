@@ -36,6 +36,7 @@ from fedspectra.protocol.operator import (
     RollbackRequest,
 )
 from fedspectra.protocol.policy import Policy
+from fedspectra.protocol.request_size import split_by_size
 from fedspectra.protocol.status import ClusterStatus
 from fedspectra.protocol.wire import (
     SIGNATURE_HEADER,
@@ -66,7 +67,8 @@ class EnrollmentRequest(NamedTuple):
 class OperatorClient:
     """Reads the cluster's state and changes its enrollment, with failover between the replicas.
 
-    A request raises UnavailableError after `timeout` seconds; with None it retries until cancelled.
+    A request raises UnavailableError after `timeout` seconds without progress in a reply. With None
+    it retries until cancelled.
 
         async with OperatorClient(Path("consortium/operator")) as operator:
             header = await operator.wait_for_version(1)
@@ -193,21 +195,25 @@ class OperatorClient:
             await self._put_enrollment(client_id, enrollment)
 
     async def enroll_banks(self, requests: Mapping[ClientId, EnrollmentRequest]) -> None:
-        """Do as `enroll` for many banks, in atomic batches. Repeating it changes nothing twice."""
+        """Do as `enroll` for many banks, in atomic batches. Repeating it changes nothing twice.
+
+        `is_suspended` therefore applies only to a new or readmitted bank.
+        """
         current = await self.get_enrollments()
         changes = [
             (name, enrollment)
             for name, request in requests.items()
-            if (enrollment := _plan_enrollment(name, current.get(name), request))
+            for known in [current.get(name)]
+            for suspends in [request.is_suspended and (known is None or known.revoked)]
+            if (
+                enrollment := _plan_enrollment(name, known, request._replace(is_suspended=suspends))
+            )
         ]
-        if len(changes) == 1:  # A replica of release 0.3 has only this endpoint.
-            await self._put_enrollment(*changes[0])
-            return
         count = len({name for name, each in current.items() if not each.revoked} | {*requests})
         if count > MAX_BANK_COUNT:
             raise InputError(f"{count} banks would exceed the limit of {MAX_BANK_COUNT}.")
-        for start in range(0, len(changes), MAX_BATCH_LENGTH):
-            batch = dict(changes[start : start + MAX_BATCH_LENGTH])
+        start = 0
+        for batch in map(dict, split_by_size(changes, MAX_BATCH_LENGTH)):
             change = EnrollmentChanges(operation_id=secrets.token_hex(16), enrollments=batch)
             try:
                 await self._request_json("POST", "/v1/enrollments", int, change)
@@ -216,6 +222,7 @@ class OperatorClient:
                     f"{error} The first {start} of {len(changes)} changes are enrolled, and count "
                     "toward the quorum. Correct the cause, and repeat the command."
                 ) from error
+            start += len(batch)
 
     async def set_suspension(self, client_id: ClientId, *, is_suspended: bool) -> None:
         """Take the bank's accounts out of the quorum, or return them. Its key stays valid.
@@ -383,13 +390,16 @@ class OperatorClient:
         await self._request_json("PUT", f"/v1/enrollments/{client_id}", Enrollment, change)
 
     async def _request_bytes(self, path: str) -> bytes:
-        return (await self._transport.request("GET", path, timeout=self._timeout)).body
+        request = self._transport.request("GET", path, timeout=self._timeout, awaits_body=True)
+        return (await request).body
 
     async def _request_json(
         self, method: str, path: str, reply_type: type[Reply], request: object = None
     ) -> Reply:
         body = b"" if request is None else msgspec.json.encode(request)
-        response = await self._transport.request(method, path, body, self._timeout)
+        response = await self._transport.request(
+            method, path, body, self._timeout, awaits_body=True
+        )
         return decode_reply(response.body, reply_type)
 
 

@@ -63,6 +63,7 @@ class _KitContext(ssl.SSLContext):
     """A context that checks the kit's certificate file before each new connection."""
 
     kit_directory: Path
+    state_directory: Path | None
     get_revoked_digests: Callable[[], Container[str]]
     loaded_certificate: bytes | None = None
     handshake_cost = 0.0
@@ -77,13 +78,13 @@ class _KitContext(ssl.SSLContext):
             self.handshake_cost = max(duration, _COST_DECAY * self.handshake_cost)
 
     def load_changed_certificate(self) -> None:
-        certificate_path = self.kit_directory / layout.CERTIFICATE
+        certificate_path = locate_certificate(self.kit_directory, self.state_directory)
         certificate = certificate_path.read_bytes()
         if certificate == self.loaded_certificate:
             return
         key_path = self.kit_directory / layout.PRIVATE_KEY
         # A failed load leaves a context without a key, so the files are checked before it.
-        _check_certificate(self.kit_directory)
+        _check_certificate(certificate_path, key_path)
         self.load_cert_chain(certificate_path, key_path)
         self.loaded_certificate = certificate
 
@@ -94,6 +95,22 @@ class _KitContext(ssl.SSLContext):
             logger.warning("keeping the loaded certificate of %s: %s", self.kit_directory, error)
         with self.measure_handshake_step():
             return super().wrap_bio(*arguments, **options)
+
+
+def locate_certificate(kit_directory: Path, state_directory: Path | None) -> Path:
+    """Return the kit's certificate, or a renewal of it in `state_directory`.
+
+    A bank with a read-only kit installs its renewals there.
+    """
+    path = kit_directory / layout.CERTIFICATE
+    if state_directory:
+        with contextlib.suppress(OSError):
+            renewal = read_certificate(renewal_path := state_directory / layout.CERTIFICATE)
+            own = read_certificate(path)
+            is_own = (renewal.subject, renewal.public_key()) == (own.subject, own.public_key())
+            if is_own and renewal.not_valid_after_utc > own.not_valid_after_utc:
+                return renewal_path
+    return path
 
 
 def get_handshake_cost(context: ssl.SSLContext) -> float:
@@ -110,21 +127,25 @@ def create_server_context(kit_directory: Path) -> ssl.SSLContext:
 
 
 def create_client_context(
-    kit_directory: Path, get_revoked_digests: Callable[[], Container[str]] = frozenset
+    kit_directory: Path,
+    get_revoked_digests: Callable[[], Container[str]] = frozenset,
+    state_directory: Path | None = None,
 ) -> ssl.SSLContext:
     """Return a context that accepts only the consortium's replicas, by host name.
 
     A connection fails as soon as `get_revoked_digests` returns the digest of its replica's key.
     """
-    context = _create_context(kit_directory, ssl.PROTOCOL_TLS_CLIENT)
+    context = _create_context(kit_directory, ssl.PROTOCOL_TLS_CLIENT, state_directory)
     context.sslobject_class = _RevocableConnection
     context.get_revoked_digests = get_revoked_digests
     return context
 
 
-def _create_context(kit_directory: Path, protocol: int) -> _KitContext:
+def _create_context(
+    kit_directory: Path, protocol: int, state_directory: Path | None = None
+) -> _KitContext:
     context = _KitContext(protocol)
-    context.kit_directory = kit_directory
+    context.kit_directory, context.state_directory = kit_directory, state_directory
     context.minimum_version = ssl.TLSVersion.TLSv1_3
     context.verify_mode = ssl.CERT_REQUIRED
     context.load_changed_certificate()
@@ -132,14 +153,10 @@ def _create_context(kit_directory: Path, protocol: int) -> _KitContext:
     return context
 
 
-def _check_certificate(kit_directory: Path) -> None:
+def _check_certificate(path: Path, key_path: Path) -> None:
     """Name the faults that a peer would report only as a closed connection."""
-    path = kit_directory / layout.CERTIFICATE
     certificate = read_certificate(path)
-    if (
-        certificate.public_key()
-        != read_private_key(kit_directory / layout.PRIVATE_KEY).public_key()
-    ):
+    if certificate.public_key() != read_private_key(key_path).public_key():
         raise CertificateError(
             f"{path} is not the certificate of {layout.PRIVATE_KEY} in the same directory. "
             "Use the certificate that the operator issued for this key's request."

@@ -209,7 +209,7 @@ def decode_message(content: bytes | memoryview | str, message_type: type[Decoded
     """Return `content` decoded as `message_type`, or raise `ProtocolError`."""
     try:
         return msgspec.json.decode(content, type=message_type)
-    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise ProtocolError(f"malformed {message_type.__name__}: {error}") from error
 
 

@@ -1,7 +1,7 @@
 """Passing a message body to and from aiohttp without a copy of all of it per connection."""
 
 import asyncio
-from collections.abc import AsyncGenerator, AsyncIterator, Sequence
+from collections.abc import AsyncGenerator, AsyncIterator, Callable, Sequence
 
 from aiohttp import StreamReader
 
@@ -21,16 +21,23 @@ def create_payload(parts: Sequence[Buffer]) -> bytes | AsyncIterator[Buffer]:
     return b"".join(parts) if sum(map(len, parts)) <= _CHUNK_BYTES else iterate_chunks(parts)
 
 
-async def read_chunks(stream: StreamReader, inactivity_timeout: float | None = None) -> list[bytes]:
+async def read_chunks(
+    stream: StreamReader,
+    inactivity_timeout: float | None = None,
+    observe_progress: Callable[[int], None] | None = None,
+) -> list[bytes]:
     """Return a body in the pieces in which it arrived. aiohttp's `read` would copy it twice.
 
-    Raise `TimeoutError` if no piece arrives for `inactivity_timeout` seconds.
+    Raise `TimeoutError` if no piece arrives for `inactivity_timeout` seconds. `observe_progress`
+    gets the number of bytes so far after each piece.
     """
     stream.set_read_chunk_size(_READ_BYTES)
-    chunks = []
+    chunks, byte_count = [], 0
     while not stream.at_eof():  # `iter_chunks` never ends on an empty body.
         async with asyncio.timeout(inactivity_timeout):
             chunks.append((await stream.readchunk())[0])
+        if observe_progress:
+            observe_progress(byte_count := byte_count + len(chunks[-1]))
     return chunks
 
 

@@ -158,7 +158,7 @@ class ConfigurationStore:
         """
         with contextlib.suppress(OSError):
             self.read_files()
-            context = create_client_context(self._kit_directory)
+            context = create_client_context(self._kit_directory, state_directory=self._path.parent)
             context.check_hostname = False
 
             async def fetch_from_endpoint(host: str, port: int) -> None:

@@ -86,7 +86,7 @@ class Transport:
         self.configuration = ConfigurationStore(kit_directory, state_directory)
         self._replica_url = replica_url
         self._context = create_client_context(
-            kit_directory, self.configuration.get_refused_server_digests
+            kit_directory, self.configuration.get_refused_server_digests, state_directory
         )
         self._pools: list[ConnectionPool] = []
         self._pools_by_url: dict[str, ConnectionPool] = {}
@@ -116,6 +116,11 @@ class Transport:
             await asyncio.wait([task])
         await asyncio.gather(*(pool.close() for pool in self._pools_by_url.values()))
 
+    def expire_connections(self) -> None:
+        """Make later requests connect again, and so present a renewed certificate."""
+        for pool in self._pools_by_url.values():
+            pool.expire_connections()
+
     async def request(
         self,
         method: str,
@@ -124,13 +129,23 @@ class Transport:
         timeout: float | None = None,
         headers: Mapping[str, str] | None = None,
         upload: Upload | None = None,
+        *,
+        awaits_body: bool = False,
     ) -> Response:
         """Return the first successful reply.
 
         Raise `RejectedError` if a replica refuses the request, and `UnavailableError` if none
-        answers within `timeout` seconds. With no `timeout`, retry until cancelled.
+        answers within `timeout` seconds. With no `timeout`, retry until cancelled. With
+        `awaits_body`, the timeout restarts whenever more of the reply arrives than in any attempt.
         """
         failures: dict[str, str] = {}
+        deadline, max_byte_count = asyncio.timeout(timeout), 0
+
+        def restart_timeout(byte_count: int) -> None:
+            nonlocal max_byte_count
+            if timeout and byte_count > max_byte_count and not deadline.expired():
+                max_byte_count = byte_count
+                deadline.reschedule(asyncio.get_running_loop().time() + timeout)
 
         async def attempt_request(pool: ConnectionPool, inactivity_timeout: float) -> Response:
             send_request = partial(pool.send_request, inactivity_timeout=inactivity_timeout)
@@ -146,14 +161,17 @@ class Transport:
                     "%s: uploading %d bytes with SHA-256 %s to %s",
                     *(self.kit.name, len(body), upload.digest, pool.url + path),
                 )
-            response = await send_request(method, path, [body], all_headers)
+            observer = restart_timeout if awaits_body else None
+            response = await send_request(
+                method, path, [body], all_headers, observe_progress=observer
+            )
             if ADMISSION_HEADER in response.headers:
                 with contextlib.suppress(OSError):
                     await send_request("GET", CONFIRMATION_PATH)
             return response
 
         try:
-            async with asyncio.timeout(timeout):
+            async with deadline:
                 response = await self._request_until_answered(
                     f"{method} {path}", attempt_request, failures, is_update=bool(upload)
                 )

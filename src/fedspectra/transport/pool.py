@@ -2,7 +2,7 @@
 
 import asyncio
 import ssl
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Self
 
@@ -51,7 +51,7 @@ class ConnectionPool:
         self._proxy = proxy
         self._connector_type = connector_type
         self._session: aiohttp.ClientSession | None = None
-        self._is_closed = False
+        self._is_closed = self._is_outdated = False
         self._spare_kept_count = max_kept_count
         self._request_count = 0
 
@@ -69,12 +69,17 @@ class ConnectionPool:
         headers: Mapping[str, str] | None = None,
         *,
         inactivity_timeout: float,
+        observe_progress: Callable[[int], None] | None = None,
     ) -> Response:
         """Send the concatenation of `body` to the percent-encoded `path`, and return the reply.
 
         Raise `TimeoutError` after `inactivity_timeout` seconds without a received byte, and
-        another `OSError` if the connection fails.
+        another `OSError` if the connection fails. `observe_progress` follows a successful reply's
+        body, as in `read_chunks`.
         """
+        if self._is_outdated and not self._request_count:
+            self._is_outdated = False
+            await self.close_if_idle()
         all_headers = {**(headers or {}), "Content-Length": str(sum(map(len, body)))}
         if not (is_kept := self._spare_kept_count > 0):
             all_headers["Connection"] = "close"
@@ -91,7 +96,8 @@ class ConnectionPool:
                         proxy=self._proxy,
                         allow_redirects=False,
                     ) as response:
-                        content = b"".join(await read_chunks(response.content))
+                        observer = observe_progress if response.ok else None
+                        content = b"".join(await read_chunks(response.content, None, observer))
                         return Response(response.status, response.headers, content)
         except TimeoutError:
             raise TimeoutError(f"nothing received for {inactivity_timeout:g} s") from None
@@ -106,6 +112,10 @@ class ConnectionPool:
         self._is_closed = True
         if self._session:
             await self._session.close()
+
+    def expire_connections(self) -> None:
+        """Close the connections before the next request that finds none in use."""
+        self._is_outdated = True
 
     async def close_if_idle(self) -> None:
         """Close the connections unless a request is in progress. A later request opens new ones."""

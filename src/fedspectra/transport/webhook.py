@@ -3,9 +3,11 @@
 import asyncio
 import contextlib
 import logging
+import math
 import time
-from collections.abc import Awaitable, Callable, Iterable
-from typing import NoReturn
+from collections import Counter
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Sequence
+from typing import Literal, NoReturn
 
 import aiohttp
 import msgspec
@@ -22,6 +24,7 @@ CONFIRMATION_PERIOD = 30.0
 _RECOVERY_POLL_COUNT = 30
 _REQUEST_TIMEOUT = aiohttp.ClientTimeout(total=10)
 _MIN_RETRY_DELAY, _MAX_RETRY_DELAY = 0.5, 60.0
+_MAX_REJECTION_COUNT = 3
 
 
 def parse_webhook_url(text: str, setting: str) -> URL:
@@ -35,32 +38,85 @@ def parse_webhook_url(text: str, setting: str) -> URL:
 
 async def deliver_notification(url: URL, notification: Notification) -> None:
     """Post `notification` as JSON until `url` answers with a status from 200 to 299."""
-    body, delay = msgspec.to_builtins(notification), _MIN_RETRY_DELAY
-    async with aiohttp.ClientSession(timeout=_REQUEST_TIMEOUT) as session:
-        while True:
-            try:
-                proxy = find_proxy(url.host or "") if url.scheme == "https" else None
-                async with session.post(
-                    url, json=body, proxy=proxy, allow_redirects=False
-                ) as reply:
-                    if 200 <= reply.status < 300:
-                        return
-                    cause = f"status {reply.status}"
-            except ConfigurationError as error:
-                cause = str(error)
-            except (aiohttp.ClientError, OSError, ValueError) as error:
-                # The message may have a secret. A ValueError is from a host or user name that
-                # cannot be encoded.
-                cause = type(error).__name__
-            logger.warning(
-                "the webhook at %s did not take %s (%s); retrying in %g s",
-                url.host,
-                notification.id,
-                cause,
-                delay,
-            )
-            await asyncio.sleep(delay)
-            delay = min(2 * delay, _MAX_RETRY_DELAY)
+    delay = _MIN_RETRY_DELAY
+    while await _post_notification(url, notification, delay) != "accepted":
+        await asyncio.sleep(delay)
+        delay = min(2 * delay, _MAX_RETRY_DELAY)
+
+
+class OrderedDelivery:
+    """Posts events in their order, except that one which the receiver rejects blocks no other.
+
+    An event is given up only if the receiver keeps rejecting it after it has accepted a later one.
+    """
+
+    def __init__(self, url: URL) -> None:
+        self._url = url
+        self._rejection_counts: Counter[str] = Counter()
+        self._final_counts: dict[str, int] = {}
+        """For each event that a later one has passed: the rejection count that ends it."""
+        self._delay, self._retry_at = _MIN_RETRY_DELAY, 0.0
+
+    async def deliver_events(self, events: Sequence[Notification]) -> AsyncIterator[Notification]:
+        """Make one attempt if that is due, and yield each event that needs no further one.
+
+        The caller repeats the call with the remaining events and any new ones.
+        """
+        counts, rejected_ids = self._rejection_counts, list[str]()
+        if any(event.id not in counts for event in events):
+            self._delay, self._retry_at = _MIN_RETRY_DELAY, 0.0
+        if time.monotonic() < self._retry_at:
+            return
+        counts.update(dict.fromkeys((event.id for event in events), 0))
+        for event in events:
+            outcome = await _post_notification(self._url, event, self._delay)
+            counts[event.id] += outcome == "rejected"
+            if outcome == "accepted":
+                for key in rejected_ids:
+                    self._final_counts.setdefault(key, counts[key] + _MAX_REJECTION_COUNT)
+            elif counts[event.id] >= self._final_counts.get(event.id, math.inf):
+                logger.error("giving up %s, which the webhook rejects: %s", event.id, event.text)
+            elif outcome == "rejected" and counts[event.id] >= _MAX_REJECTION_COUNT:
+                rejected_ids.append(event.id)
+                continue
+            else:
+                break
+            del counts[event.id]
+            self._final_counts.pop(event.id, None)
+            self._delay = _MIN_RETRY_DELAY
+            yield event
+        self._retry_at = time.monotonic() + self._delay
+        self._delay = min(2 * self._delay, _MAX_RETRY_DELAY)
+
+
+async def _post_notification(
+    url: URL, notification: Notification, retry_delay: float
+) -> Literal["accepted", "rejected", "failed"]:
+    """Return "rejected" for a status that may depend on the content of `notification`."""
+    is_rejected = False
+    try:
+        proxy = find_proxy(url.host or "") if url.scheme == "https" else None
+        async with (
+            aiohttp.ClientSession(timeout=_REQUEST_TIMEOUT) as session,
+            session.post(
+                url, json=msgspec.to_builtins(notification), proxy=proxy, allow_redirects=False
+            ) as reply,
+        ):
+            if 200 <= reply.status < 300:
+                return "accepted"
+            is_rejected = 400 <= reply.status <= 500 and reply.status not in (408, 429)
+            cause = f"status {reply.status}"
+    except ConfigurationError as error:
+        cause = str(error)
+    except (aiohttp.ClientError, OSError, ValueError) as error:
+        # The message may have a secret. A ValueError is from a host or user name that cannot be
+        # encoded.
+        cause = type(error).__name__
+    logger.warning(
+        "the webhook at %s did not take %s (%s); retrying in %g s",
+        *(url.host, notification.id, cause, retry_delay),
+    )
+    return "rejected" if is_rejected else "failed"
 
 
 async def report_conditions(

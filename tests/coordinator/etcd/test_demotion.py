@@ -150,3 +150,22 @@ async def test_peers_complete_a_demotion_whose_planner_has_paused(tmp_path):
         gateway.is_resumed.set()
         await demotion
         assert await count_voters(cluster) == 3
+
+
+async def test_demotion_is_shown_only_once_a_majority_has_recorded_it(tmp_path):
+    async with create_cluster(tmp_path, 3) as cluster:
+        first, probes = cluster.members[0], []
+        update_record = first._demoter._update_record
+
+        async def count_probe():
+            await update_record()
+            probes.append(first.get_demoted_name())
+
+        async with cluster.members[1]._demoter._record_lock:
+            await cluster.stop_members(2)
+            await wait_until(lambda: list_records(cluster)[0])
+            first._demoter._update_record = count_probe
+            await wait_until(lambda: len(probes) >= 3)
+            assert not any(probes)
+        await wait_until(first.get_demoted_name)
+        assert all(list_records(cluster))

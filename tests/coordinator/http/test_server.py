@@ -5,6 +5,7 @@ import pytest
 
 from fedspectra.coordinator.http import server
 from fedspectra.coordinator.http.messages import Response
+from fedspectra.protocol.wire import PROTOCOL_HEADER, ErrorReply, decode_message
 from tests.support.coordinator.http.server import (
     connect,
 )
@@ -103,3 +104,14 @@ async def test_idle_connection_is_closed(tmp_path, monkeypatch):
     monkeypatch.setattr(server, "_IDLE_TIMEOUT", 0.05)
     async with connect(tmp_path) as (reader, _):
         assert await reader.read() == b""
+
+
+@pytest.mark.parametrize(
+    "header_lines", [b"X: " + b"a" * 9000 + b"\r\n", b"X: a\r\n" * 200], ids=["long", "many"]
+)
+async def test_oversized_headers_get_an_error_of_the_protocol(tmp_path, header_lines):
+    async with connect(tmp_path) as (reader, writer):
+        writer.write(b"GET / HTTP/1.1\r\nHost: replica\r\n" + header_lines + b"\r\n")
+        head, _, body = (await reader.read()).partition(b"\r\n\r\n")
+    assert b" 400 " in head and PROTOCOL_HEADER.encode() in head
+    assert decode_message(body, ErrorReply).code == "invalid"

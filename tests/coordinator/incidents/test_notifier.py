@@ -1,6 +1,7 @@
 import asyncio
 from types import SimpleNamespace
 
+import msgspec
 from yarl import URL
 
 from fedspectra.coordinator.incidents.notifier import Notifier
@@ -84,3 +85,15 @@ async def test_replacing_webhook_gets_what_the_previous_one_refused(tmp_path, re
         receiver.url = replacement.url
         await cluster.start_replicas(0)
         assert (await replacement.wait_for_event("incident_closed"))["incident"]["bank_id"] == "a"
+
+
+async def test_halt_after_a_proof_of_a_lost_version_is_reported(tmp_path, receiver, monkeypatch):  # noqa: F811
+    monkeypatch.setattr(webhook, "CONFIRMATION_PERIOD", 0.2)
+    async with run_cluster(tmp_path, BANKS) as cluster:
+        replica = cluster.replicas[0]
+        header = msgspec.structs.replace(replica.chain.latest.header, version=5)
+        await replica.losses.record_proof(msgspec.json.encode(header))
+
+        await wait_until(
+            lambda: any("signed header of version 5" in e["text"] for e in receiver.notifications)
+        )

@@ -152,3 +152,19 @@ async def test_fallback_does_not_return_to_a_discarded_version(cluster):
     await stop_cluster(cluster)
     (cluster.data_directory / "blobs" / header.manifest_digest).unlink()
     assert (await restore_replica(cluster.load_config(0), 200, None)).version == 1
+
+
+@pytest.mark.parametrize(("damaged_file", "expected_version"), [("header", 7), ("manifest", 6)])
+async def test_backup_with_a_damaged_file_restores_the_rest(
+    cluster, damaged_file, expected_version
+):
+    header = cluster.headers[BACKUP_VERSION]
+    digest = header.parent_header_digest if damaged_file == "header" else header.manifest_digest
+    damage_file(cluster.directory / "backup" / "blobs" / digest)
+    shutil.rmtree(cluster.data_directory)
+
+    result = await restore_cluster(cluster, 100, "backup", discard_later_data=True)
+
+    assert (result.version, len(result.losses)) == (expected_version, 1)
+    assert cluster.replicas[0].chain.versions[0] == 0
+    assert (await cluster.run_round(101, "a")).version == 102

@@ -225,3 +225,22 @@ async def test_newer_backup_after_mistaken_restores_keeps_its_changes(tmp_path):
         await restore_cluster(cluster, 100, "newer")
         assert cluster.replicas[0].state.enrollments == newer.enrollments
         assert "revoke" in await get_audit_actions(cluster)
+
+
+async def test_restore_names_a_policy_of_a_branch_that_the_earlier_restore_has_not_read(tmp_path):
+    async with run_cluster(tmp_path, {"a": 1}) as cluster:
+        await back_up(cluster)
+        await set_quorum(cluster, 80)
+        await stop_cluster(cluster)
+        branch = cluster.get_data_directory(0).rename(tmp_path / "branch")
+        await restore_cluster(cluster, 100, "backup")
+        await stop_cluster(cluster)
+        options = {"source_paths": [branch], "discard_later_data": True}
+
+        repeated = await restore_replica(cluster.load_config(0), 200, None, **options)
+        result = await restore_cluster(cluster, 200, **options)
+
+        for each in (repeated, result):
+            assert "the set-policy of version 1 is lost, so repeat it" in each.detail
+        await stop_cluster(cluster)
+        assert "lost" not in (await restore_cluster(cluster, 300)).detail

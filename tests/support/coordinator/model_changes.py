@@ -17,7 +17,8 @@ BANKS = {"a": 40, "b": 30, "c": 30}
 MODEL = ModelSpec(feature_names=("x",))
 WIDER = replace(MODEL, feature_names=("x", "y"))
 SMALLER = replace(MODEL, hidden_size=2)
-PARAMETERS = {each: create_initial_parameters(each, 1) for each in (MODEL, WIDER, SMALLER)}
+LARGER = replace(MODEL, hidden_size=384)
+PARAMETERS = {each: create_initial_parameters(each, 1) for each in (MODEL, WIDER, SMALLER, LARGER)}
 
 
 @dataclasses.dataclass

@@ -37,7 +37,8 @@ spec:
         fsGroupChangePolicy: OnRootMismatch
         seccompProfile: {type: RuntimeDefault}
       initContainers:
-        # A kit must be writable, and a Secret is not. The rename makes the copy atomic.
+        # A kit must be writable, and a Secret is not. Each rename makes a copy atomic. A file that
+        # the process has changed stays until the Secret's file changes, as /kit/applied shows.
         - name: copy-kit
           image: {{ required "image is required" .Values.image | quote }}
           securityContext: {{ $security }}
@@ -45,11 +46,15 @@ spec:
             - sh
             - -euc
             - |
-              [ -d /kit/current ] && exit
-              install -d -m 700 /kit/partial
-              install -m 600 /kit-secret/* /kit/partial
-              sync /kit/partial/*
-              mv /kit/partial /kit/current
+              install -d -m 700 /kit/current /kit/applied
+              copy_file() { install -m 600 "$1" /kit/copy && sync /kit/copy && mv /kit/copy "$2"; }
+              for path in /kit-secret/*; do
+                current="/kit/current/${path##*/}" applied="/kit/applied/${path##*/}"
+                if [ ! -e "$current" ] || { [ -e "$applied" ] && ! cmp -s "$path" "$applied"; }; then
+                  copy_file "$path" "$current"
+                fi
+                copy_file "$path" "$applied"
+              done
           volumeMounts:
             - {name: kit-secret, mountPath: /kit-secret}
             - {name: kit, mountPath: /kit}

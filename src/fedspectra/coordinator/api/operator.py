@@ -84,7 +84,8 @@ async def _change_enrollments(
     gateway, verify_member = replica.member.gateway, replica.metadata.write_barrier
     if await audit.find_operation(gateway, operation_id, verify_member) is not None:
         return
-    revoked_keys = find_revoked_keys(await audit.read_audit_log(gateway))
+    await replica.audit_log.refresh()
+    revoked_keys = find_revoked_keys(replica.audit_log.records)
 
     def check_changes(current: Mapping[ClientId, Enrollment]) -> dict[ClientId, Enrollment]:
         pending = {name: new for name, new in changes.items() if current.get(name) != new}

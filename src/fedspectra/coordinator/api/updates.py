@@ -20,7 +20,7 @@ from fedspectra.protocol.limits import (
     MAX_TOTALS_BYTES,
 )
 from fedspectra.protocol.tensors import TensorLayout, get_encoded_length
-from fedspectra.protocol.wire import decode_update_suffix
+from fedspectra.protocol.wire import RejectedError, decode_update_suffix
 
 ROUTES = RouteTable()
 
@@ -114,10 +114,19 @@ async def _read_base_layout(
     """
     await replica.synchronize()
     try:
-        metadata = decode_update_suffix(error.body[get_encoded_length(error.body) :])
-        return TensorLayout.from_model(await replica.chain.read_model(metadata.base_version))
+        base_version = decode_update_suffix(
+            error.body[get_encoded_length(error.body) :]
+        ).base_version
     except ProtocolError:
         raise error from None
+    if base_version > replica.chain.versions[-1]:
+        raise error
+    if replica.chain.find_header_digest(base_version) is None:
+        raise RejectedError(
+            "stale",
+            f"a restore has dropped base_version {base_version}. Train on the latest version.",
+        )
+    return TensorLayout.from_model(await replica.chain.read_model(base_version))
 
 
 async def _should_resend(replica: Replica, update: validation.ValidatedUpdate) -> bool:
@@ -142,5 +151,7 @@ def _get_max_length(context: ApiContext) -> int:
     # A body somewhat larger than a valid one is still read, to name the wrong tensor.
     replica = context.replica
     model_bytes = max(len(replica.chain.latest.model), replica.state.head.earlier_model_bytes)
+    if replica.state.head.header.restore_version:  # The dropped versions may have had any model.
+        model_bytes = MAX_MODEL_BYTES
     tensor_bytes = min(2 * model_bytes, MAX_MODEL_BYTES)
     return tensor_bytes + 2 * MAX_METADATA_BYTES + MAX_TOTALS_BYTES

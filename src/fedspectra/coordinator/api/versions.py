@@ -40,6 +40,7 @@ ROUTES = RouteTable()
 
 _VERSION_PATH = "/v1/versions/(?P<version>[0-9]{1,18}|latest|next)"
 _KNOWN_VERSION_PATTERN = re.compile(f"([0-9]{{1,18}}) ({DIGEST_PATTERN})")
+_UPDATE_INCIDENT = b'"kind":"update"'
 _NUMBER_PATTERN = re.compile("-1|[0-9]{1,18}")
 
 
@@ -101,6 +102,12 @@ async def get_bundle(context: ApiContext, request: Request) -> Response:
         counting_version = chain.find_version_of_round(get_number(request, "round"))
         with contextlib.suppress(BlobNotFoundError):  # The bank would otherwise wait forever.
             entry = await chain.read_entry(counting_version, client_id)
+    if is_earlier_release(request.release) and entry and _UPDATE_INCIDENT in entry.content:
+        raise RejectedError(
+            "forbidden",
+            f"{client_id} has had an `update` incident, which release {request.release} cannot "
+            f"read. Install release {RELEASE}",
+        )
     model = model or await chain.read_model(version)  # Last, so that no waiting request has a copy.
     replica.driver.clock.observe_state(replica.state)
     # The fields of `VersionNotice`, with the entry as the bytes that the manifest has.

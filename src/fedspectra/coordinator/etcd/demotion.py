@@ -33,11 +33,13 @@ class Demoter:
         self, config: ReplicaConfig, gateway: EtcdGateway, storage: MemberStorage, peers: PeerClient
     ) -> None:
         self.demoted_name: str | None = None
-        """The replica without a member, as of the latest probe."""
+        """The replica without a member, once a majority has the record that a restart needs."""
         self._config = config
         self._gateway = gateway
         self._storage = storage
         self._peers = peers
+        self._recorded_names: list[str] = []
+        """The name in each peer's `Demotion`, as of the latest probe."""
         self._record_lock = asyncio.Lock()
         """A record that was decided before a learner joined is written before its deletion."""
 
@@ -64,6 +66,7 @@ class Demoter:
         if following_names and len(statuses) < len(config.peers):  # Only one link may be cut.
             relay = min(following_names)
             statuses |= await self._peers.call_peer(relay, "peer-statuses", dict[str, MemberStatus])
+        self._recorded_names = [each.demotion.name for each in statuses.values() if each.demotion]
         now, silent_names = time.monotonic(), {p.name for p in config.peers} - statuses.keys()
         for name in silent_since.keys() - silent_names:
             del silent_since[name]
@@ -87,7 +90,10 @@ class Demoter:
         async with self._record_lock:
             members = await membership.list_applied_members(gateway)
             recorded = self._storage.read_state().demotion
-            name = self.demoted_name = find_absent_name(members, configuration)
+            name = find_absent_name(members, configuration)
+            record_count = [recorded and recorded.name, *self._recorded_names].count(name)
+            is_shown = name == self.demoted_name or record_count >= self._config.majority
+            self.demoted_name = name if is_shown else None
             if name and not (recorded and recorded.name == name):
                 position = await membership.commit_position(gateway)
                 if await membership.list_members(gateway) != members:

@@ -24,6 +24,7 @@ from fedspectra.coordinator.http.messages import (
     RequestHandler,
     RequestHead,
     Response,
+    create_failure_response,
 )
 from fedspectra.protocol.limits import MAX_BANK_COUNT
 from fedspectra.protocol.wire import read_inactivity_timeout
@@ -140,7 +141,7 @@ class Dispatcher:
             response = await self._handle_request(request)
         except Exception:
             logger.exception("%s %s failed", request.method, request.path)
-            response = Response(status=HTTPStatus.INTERNAL_SERVER_ERROR)
+            response = create_failure_response()
         is_connected = self._connections.pop(request_id, None) is not None
         fields = response.content_type, response.status, response.headers
         if response.on_finish is None:

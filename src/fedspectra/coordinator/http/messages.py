@@ -267,6 +267,12 @@ def create_json_response(message: object, status: int = 200) -> Response:
     return Response([msgspec.json.encode(message)], JSON_TYPE, status)
 
 
+def create_failure_response() -> Response:
+    """Return the reply to a request whose handler has raised an unexpected exception."""
+    reply = ErrorReply(code="unavailable", message="an internal error; see the replica's log")
+    return create_json_response(reply, HTTPStatus.INTERNAL_SERVER_ERROR)
+
+
 def create_error_response(error: RejectedError) -> Response:
     reply = ErrorReply(code=error.code, message=str(error), round=error.round)
     response = create_json_response(reply, _ERROR_STATUSES[error.code])

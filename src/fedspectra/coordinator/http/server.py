@@ -5,6 +5,7 @@ import contextlib
 import socket
 import ssl
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+from functools import partial
 
 from aiohttp import web
 
@@ -15,6 +16,7 @@ from fedspectra.coordinator.http.messages import (
     RequestHandler,
     Response,
     create_error_response,
+    create_failure_response,
 )
 from fedspectra.coordinator.http.worker_pool import WorkerPool
 from fedspectra.protocol.wire import USER_AGENT, RejectedError
@@ -26,6 +28,29 @@ _SEND_INACTIVITY_TIMEOUT = 120.0
 """A socket takes more data only once its reader has freed a third of a buffer of up to 4 MiB."""
 _READ_BUFFER_BYTES = 64 << 10
 """Until a handler reads a body, TCP flow control holds back what exceeds twice this size."""
+
+
+class _RequestHandler(web.RequestHandler):
+    """Answers a malformed request, and a failed handler, in the format of the protocol."""
+
+    def handle_error(
+        self,
+        request: web.BaseRequest,
+        status: int = 500,
+        exc: BaseException | None = None,
+        message: str | None = None,
+    ) -> web.StreamResponse:
+        if status >= 500:
+            super().handle_error(request, status, exc, message)  # This logs the exception.
+            response = create_failure_response()
+        else:
+            cause = f"the request is not valid HTTP, or exceeds a limit: {(message or '')[:200]}"
+            response = create_error_response(RejectedError("invalid", cause))
+        reply = web.Response(
+            body=b"".join(response.parts), status=status, headers=_list_headers(response)
+        )
+        reply.force_close()
+        return reply
 
 
 async def serve_requests(
@@ -58,11 +83,7 @@ async def open_server(
                 connection.delete_spool()
         except RejectedError as error:
             response = create_error_response(error)
-        headers = {
-            "Server": USER_AGENT,
-            "Content-Type": response.content_type,
-            "Content-Length": str(response.content_length),
-        } | response.headers
+        headers = _list_headers(response)
         if response.on_finish is None:
             body = create_payload(response.parts)
             return web.Response(body=body, status=response.status, headers=headers)
@@ -75,15 +96,17 @@ async def open_server(
             response.on_finish()
         return stream
 
-    server = web.Server(
-        answer_request,
-        handler_cancellation=True,
-        access_log=None,
+    server = web.Server(answer_request, handler_cancellation=True)
+    create_protocol = partial(
+        _RequestHandler,
+        server,
+        loop=asyncio.get_running_loop(),
+        access_log=None,  # type: ignore[arg-type]
         auto_decompress=False,
         read_bufsize=_READ_BUFFER_BYTES,
         keepalive_timeout=_IDLE_TIMEOUT,
     )
-    acceptor = TlsListener(context, server, workers)
+    acceptor = TlsListener(context, create_protocol, workers)
     try:
         yield acceptor
     finally:
@@ -94,6 +117,14 @@ async def open_server(
                 connection.transport.abort()
         await server.shutdown(_SHUTDOWN_TIMEOUT)
         await acceptor.wait_closed()
+
+
+def _list_headers(response: Response) -> dict[str, str]:
+    return {
+        "Server": USER_AGENT,
+        "Content-Type": response.content_type,
+        "Content-Length": str(response.content_length),
+    } | response.headers
 
 
 async def _send_parts(

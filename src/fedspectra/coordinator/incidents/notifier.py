@@ -15,7 +15,7 @@ from fedspectra.coordinator.replica import Replica
 from fedspectra.protocol.base import compute_digest
 from fedspectra.protocol.errors import UnavailableError
 from fedspectra.protocol.notification import Notification
-from fedspectra.transport.webhook import deliver_notification, report_conditions
+from fedspectra.transport.webhook import OrderedDelivery, report_conditions
 
 logger = logging.getLogger(__name__)
 
@@ -37,6 +37,11 @@ class Notifier:
         self._replica, self._url = replica, url
         self._model_alerts = ModelAlerts(replica.chain)
         self._delivered_version = -1
+        self._delivery = OrderedDelivery(url)
+        self._delivered_ids: set[str] = set()
+        """The events after the cursor that need no further attempt."""
+        self._unwritten_cursor: tuple[int, Notification] | None = None
+        """A new cursor, and the event that must be delivered before it is written."""
         self._receiver = compute_digest(str(url).encode()).encode()
         self._own_cursor_key = _RECEIVER_CURSOR_PREFIX + self._receiver.decode()
         self._started_at = time.time()
@@ -67,8 +72,11 @@ class Notifier:
         await log.wait_until_current()
         version, reports, versions = log.version, log.list_reports(), self._replica.chain.versions
         cursor, receiver = await self._read_cursor()
+        events: list[Notification] = []
         if cursor is not None and receiver is None:
             await self._write_cursor(cursor)
+        elif cursor is None and self._unwritten_cursor:
+            cursor, events = self._unwritten_cursor[0], [self._unwritten_cursor[1]]
         elif cursor is None or receiver != self._receiver:
             open_versions = [each.opened_version for each in reports if each.closed_version is None]
             # What the previous webhook has not confirmed goes to the new one.
@@ -77,14 +85,19 @@ class Notifier:
             # A backup without a cursor does not prove that the webhook is new.
             restores = list_restore_events(versions)
             if cursor is None and restores and max(restores) <= new_cursor:
-                await deliver_notification(self._url, restores[max(restores)])
-            await self._write_cursor(cursor := new_cursor)
-        events = list_events(reports, versions, cursor, version)
-        for notification in events:
-            await deliver_notification(self._url, notification)
-        if events:
-            await self._write_cursor(version)
-        self._delivered_version = version
+                events = [restores[max(restores)]]
+                self._unwritten_cursor = new_cursor, events[0]
+            else:
+                await self._write_cursor(new_cursor)
+            cursor = new_cursor
+        events += list_events(reports, versions, cursor, version)
+        pending = [each for each in events if each.id not in self._delivered_ids]
+        async for event in self._delivery.deliver_events(pending):
+            self._delivered_ids.add(event.id)
+        if self._delivered_ids.issuperset(each.id for each in events):
+            if events:
+                await self._write_cursor(version)
+            self._delivered_version, self._delivered_ids = version, set()
 
     async def _read_cursor(self) -> tuple[int | None, bytes | None]:
         """Return the cursor, and the digest of the URL that it belongs to."""
@@ -117,15 +130,14 @@ class Notifier:
         outage_versions, self._outage_versions = self._outage_versions, {}
         if replica.config.describe_exclusion():
             return []
-        if not replica.health.has_majority:
+        if not replica.health.has_majority or replica.is_halted:
             # A replica that starts into an outage has not loaded its versions.
             unknown = f"unknown-to-{replica.config.name}-since-{self._started_at:.3f}"
             version = replica.chain.versions[-1] if replica.chain.versions else unknown
             text = f"No round can commit at this replica: {replica.describe_unreadiness()}."
+            cause = "halted" if replica.health.has_majority else "no-majority"
             return [
-                Notification(
-                    id=f"no-majority-at-version-{version}", event="round_stalled", text=text
-                )
+                Notification(id=f"{cause}-at-version-{version}", event="round_stalled", text=text)
             ]
         if not self._is_sender():
             return []

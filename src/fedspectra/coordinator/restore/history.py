@@ -64,7 +64,7 @@ def add_scanned_points(
             merged.append(RestorePoint(version=header.version, header_digest=digest))
     merged.sort(key=lambda point: point.version, reverse=True)
     if merged:
-        for skipped in _list_skipped_ranges(audit_log, merged[0].version):
+        for skipped in list_skipped_ranges(audit_log, merged[0].version):
             merged = [point for point in merged if point.version not in skipped]
     return _remove_discarded_points(files, merged)
 
@@ -76,7 +76,7 @@ def parse_audit_version(text: str) -> int:
     return int(match[1])
 
 
-def _list_skipped_ranges(audit_log: Sequence[AuditRecord], head_version: int) -> list[range]:
+def list_skipped_ranges(audit_log: Sequence[AuditRecord], head_version: int) -> list[range]:
     """Return the numbers that the restores in the history of `head_version` skipped.
 
     Unlike the headers, `audit_log` shows them also if the version after a restore is lost.

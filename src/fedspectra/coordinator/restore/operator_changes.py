@@ -8,14 +8,15 @@ from collections.abc import Mapping, Sequence
 from functools import reduce
 from typing import NamedTuple
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from fedspectra.coordinator.enrollment import find_revoked_keys
 from fedspectra.coordinator.restore.enrollments import merge_enrollments
 from fedspectra.coordinator.restore.files import StoredFiles
-from fedspectra.coordinator.restore.history import parse_audit_version
+from fedspectra.coordinator.restore.history import list_skipped_ranges, parse_audit_version
 from fedspectra.coordinator.revocations import apply_revocations, select_missing_revocations
-from fedspectra.coordinator.storage.checkpoint import Amendment
+from fedspectra.coordinator.storage.checkpoint import Amendment, Checkpoint
 from fedspectra.protocol.base import ClientId
 from fedspectra.protocol.manifest import Manifest
 from fedspectra.protocol.operator import AuditRecord, OperatorState, RestorePoint
@@ -210,7 +211,47 @@ def find_amendments(
                 lost_changes.append("the change of [model]")
         else:
             lost_changes.append(description)
+    rollbacks = [each for each in later_records if each.action == "rollback"]
+    if rollbacks and not policy_change:
+        # The rollback may have withdrawn the model that the restored version still proposes.
+        latest = _find_policy(files, local_points, parse_audit_version(rollbacks[-1].subject))
+        policy = _find_policy(files, [restored], restored.version)
+        if policy and policy.proposal and not (latest and latest.proposal == policy.proposal):
+            amendments.append(Amendment(policy=replace(policy, proposal=UNSET)))
     return RestoredAmendments(tuple(amendments), kept_changes, lost_changes, policy_change)
+
+
+def list_branch_changes(
+    checkpoints: Sequence[Checkpoint], audit_log: Sequence[AuditRecord], restored_version: int
+) -> list[str]:
+    """Describe each `set-policy` and `rollback` of a branch that an earlier restore has not read.
+
+    Their versions are below `restored_version`, whose history they are not part of.
+    """
+    if not (skipped_ranges := list_skipped_ranges(audit_log, restored_version)):
+        return []
+    subject = f"version {skipped_ranges[0].stop}"
+    continuations = [
+        checkpoint
+        for checkpoint in checkpoints
+        if any((r.action, r.subject) == ("restore", subject) for r in checkpoint.state.audit_log)
+    ]
+
+    def is_read(record: AuditRecord, description: str) -> bool:
+        # The checkpoint of an unpublished restore has the merged log, and names what it has lost.
+        return any(
+            record in each.state.audit_log
+            and not (each.restore and description in each.restore.audit_record.detail)
+            for each in continuations
+        )
+
+    return [
+        description
+        for record in audit_log
+        if record.action in ("set-policy", "rollback")
+        and any(parse_audit_version(record.subject) in each for each in skipped_ranges)
+        and not is_read(record, description := f"the {record.action} of {record.subject}")
+    ]
 
 
 def _find_policy(

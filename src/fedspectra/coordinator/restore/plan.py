@@ -18,6 +18,7 @@ from fedspectra.coordinator.restore.operator_changes import (
     RestoredAmendments,
     add_later_readmissions,
     find_amendments,
+    list_branch_changes,
     merge_operator_states,
     remove_foreign_changes,
 )
@@ -63,9 +64,9 @@ def plan_restore(
     revocations: Sequence[AuditRecord] = (),
     *,
     discards_losses: bool = False,
-    required_point: RestorePoint | None = None,
+    required_source: Source | None = None,
 ) -> RestorePlan:
-    """Return the restore of `required_point`, or else of the newest complete version in `sources`.
+    """Return the restore of the newest complete version in `required_source`, or in `sources`.
 
     A version is complete if `files` has its own blobs, and every earlier header that was not lost
     from the source's disk. Lost ones are bridged, which is a loss that needs consent.
@@ -83,9 +84,8 @@ def plan_restore(
             f"{s.path} {_describe_read_error(s) or 'names no committed version'}" for s in sources
         )
         raise InputError(f"{'; '.join(causes)}. Pass --backup, or restore on another replica.")
-    point, bridges = _select_complete_point(
-        [required_point] if required_point else known_points, histories, files
-    )
+    candidates = next((points for each, points in histories if each is required_source), None)
+    point, bridges = _select_complete_point(candidates or known_points, histories, files)
     files = files.add_bridges(bridges)
     chain = dict(files.iterate_headers(point.header_digest))
     states = [
@@ -100,6 +100,7 @@ def plan_restore(
     restores = [each.restore for each in checkpoints if each.restore]
     policies = dict(each.policy_change for each in restores if each.policy_change)
     amendments = find_amendments(files, point, known_points, state.audit_log, policies)
+    amendments.lost_changes.extend(list_branch_changes(checkpoints, state.audit_log, point.version))
     gaps = _list_gaps(chain, bridges)
     losses = [
         Loss(f"{_describe_versions(gap[0], gap[-1])}, because headers are missing or damaged", True)
@@ -140,8 +141,6 @@ def plan_restore(
 def _list_points(source: Source, files: StoredFiles) -> list[RestorePoint]:
     """Return the committed versions in the history of `source`, newest first."""
     points = [point for checkpoint in source.checkpoints for point in checkpoint.points]
-    if source.is_backup:
-        return points
     points.sort(key=lambda point: point.version, reverse=True)
     audit_log = source.checkpoints[0].state.audit_log if source.checkpoints else ()
     return add_scanned_points(files, source.directory, points, audit_log)
@@ -181,7 +180,7 @@ def _find_bridges(
     limits = [each.linked_version for each in source.checkpoints if each.linked_version is not None]
     header = files.read_header(point.header_digest)
     max_count = MAX_BRIDGE_COUNT - len((header and header.bridges) or ())
-    if source.is_backup or point.version > min(limits, default=point.version):
+    if point.version > min(limits, default=point.version):
         max_count = 0
     bridges: Bridges = {}
     while lost := files.add_bridges(bridges).find_lost_header(point.header_digest):

@@ -92,9 +92,7 @@ async def restore_replica(
             files,
             read_revocation_files(config, directories),
             discards_losses=discard_later_data,
-            required_point=backup.checkpoints[0].points[0]
-            if backup and discard_later_data
-            else None,
+            required_source=backup if discard_later_data else None,
         )
         version_floor = _select_version_floor(config, version_floor, plan, sources, files)
         audit_record = _create_audit_record(config.name, plan, version_floor)

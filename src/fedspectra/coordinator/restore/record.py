@@ -13,11 +13,11 @@ from fedspectra.coordinator.etcd.operations import Put, create_existence_conditi
 from fedspectra.coordinator.etcd.status import MemberState
 from fedspectra.coordinator.revocations import NOTIFICATION_PREFIX
 from fedspectra.coordinator.storage.checkpoint import Amendment, UnpublishedRestore, read_checkpoint
-from fedspectra.coordinator.storage.request_size import split_by_size
 from fedspectra.protocol.base import ClientId, Digest, Message
 from fedspectra.protocol.errors import UnavailableError
 from fedspectra.protocol.kit import Enrollment
 from fedspectra.protocol.operator import OperatorState, RestorePoint
+from fedspectra.protocol.request_size import split_by_size
 from fedspectra.protocol.wire import Bridges, decode_message
 
 UNPUBLISHED_REASON = (

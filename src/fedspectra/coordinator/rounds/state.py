@@ -66,6 +66,11 @@ class RoundState:
         return self.head.format_version == HEAD_FORMAT_VERSION
 
     @property
+    def has_receipts(self) -> bool:
+        """Whether a bank may know the number of `round`."""
+        return bool(self.head.seal or self.updates)
+
+    @property
     def awaits_switch(self) -> bool:
         """Whether the next version has another model. No update is accepted until then."""
         return self.head.is_switch_due and not self.updates

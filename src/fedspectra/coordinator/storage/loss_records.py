@@ -5,7 +5,8 @@ A proof is a signed header that the cluster lacks. It lasts as long as the clust
 An unproven start is a quorum that formed without enough logs to rule out a rolled-back disk. Lost
 versions and rounds may have used the next numbers, so both skip to the floor. If the open round has
 issued receipts, it keeps its number: only the version skips, once the round is sealed, and both
-skip after its commit. No round then mixes bases from both sides of a skip.
+skip after its commit. A round therefore mixes bases from both sides of a skip only if an operator
+publishes a version in it, which may be the only way to end its stall.
 """
 
 from collections.abc import Iterable, Mapping
@@ -53,7 +54,7 @@ class LossRecords(NamedTuple):
 
     def create_skip_writes(self, state: RoundState) -> list[Put]:
         """Return the writes that record a skip from `state`. A resolved start has no value."""
-        return [Put(key, b"%d" % state.round if state.head.seal else b"") for key in self.starts]
+        return [Put(key, b"%d" % state.round if state.has_receipts else b"") for key in self.starts]
 
 
 class LossQueue:

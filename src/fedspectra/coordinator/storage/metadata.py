@@ -61,11 +61,11 @@ from fedspectra.coordinator.storage.guards import (
     decode_tokens,
 )
 from fedspectra.coordinator.storage.loss_records import LossQueue, LossRecords
-from fedspectra.coordinator.storage.request_size import split_by_size
 from fedspectra.protocol.base import ClientId
 from fedspectra.protocol.configuration import SignedConfiguration
 from fedspectra.protocol.errors import StorageError, UnavailableError
 from fedspectra.protocol.kit import Enrollment
+from fedspectra.protocol.request_size import split_by_size
 from fedspectra.protocol.wire import RELEASE
 
 logger = logging.getLogger(__name__)
