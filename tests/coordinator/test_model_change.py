@@ -4,8 +4,9 @@ import numpy as np
 import pytest
 from msgspec import UNSET
 
+from fedspectra.cli.operator import describe_model_change
 from fedspectra.coordinator.pipeline.amender import Amender
-from fedspectra.protocol.errors import UnavailableError
+from fedspectra.protocol.errors import InputError, UnavailableError
 from fedspectra.protocol.tensors import decode_tensors
 from fedspectra.protocol.wire import RejectedError
 from tests.support.coordinator.model_changes import (
@@ -207,3 +208,17 @@ async def test_restore_does_not_propose_a_model_that_a_rollback_has_withdrawn(tm
 
         policy = cluster.replicas[0].chain.latest.policy
         assert (policy.model, policy.proposal) == (MODEL, UNSET)
+
+
+async def test_withdrawn_rollback_is_audited_and_not_reported_as_applied(tmp_path):
+    async with run_consortium(tmp_path) as consortium:
+        operator, policy = consortium.operator, (await consortium.switch_model(SMALLER)).policy
+        await consortium.submit("a", 3, SMALLER)
+        proposal = (await operator.get_policy(await operator.roll_back(2))).proposal
+
+        await operator.set_policy(replace(policy, rounds=replace(policy.rounds, round_deadline=9)))
+
+        detail = (await operator.get_audit_log())[-1].detail
+        assert detail.startswith("withdrew the pending rollback, rounds.round_deadline")
+        with pytest.raises(InputError, match="has withdrawn"):
+            await describe_model_change(operator, proposal, 1)

@@ -111,6 +111,8 @@ def main(kit_directory: str, data_directory: str, etcd_binary: str, options: str
         config = dataclasses.replace(config, get_endpoint=get_proxy_endpoint)
     if version_count := os.environ.get("PACK_VERSION_COUNT"):
         packing.MAX_PACK_VERSION_COUNT = packing.UNPACKED_VERSION_COUNT = int(version_count)
+    if byte_count := os.environ.get("PACK_BYTES"):
+        packing.PACK_BYTES = int(byte_count)
     if demotion_timeout := os.environ.get("DEMOTION_TIMEOUT"):
         config = dataclasses.replace(config, demotion_timeout=float(demotion_timeout))
     if bank_count := os.environ.get("BANKS_PER_WORKER"):

@@ -75,8 +75,8 @@ def set_policy(
 
     async def apply_policy(operator: "OperatorClient") -> str:
         version = await operator.set_policy(policy)
-        if (await operator.get_policy(version)).proposal:
-            return await describe_model_change(operator, timeout)
+        if proposal := (await operator.get_policy(version)).proposal:
+            return await describe_model_change(operator, proposal, timeout)
         return f"Version {version} has this policy. `fedspectra audit` lists the changed settings."
 
     print(call_operator(kit_directory, timeout, apply_policy))

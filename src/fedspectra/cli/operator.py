@@ -9,10 +9,11 @@ from typing import TYPE_CHECKING, Annotated, TypeVar
 import msgspec
 import typer
 
-from fedspectra.protocol.errors import UnavailableError
+from fedspectra.protocol.errors import InputError, UnavailableError
 
 if TYPE_CHECKING:
     from fedspectra.operator import OperatorClient
+    from fedspectra.protocol.model import ModelProposal
 
 Result = TypeVar("Result")
 
@@ -226,17 +227,27 @@ def roll_back_model(
         new_version = await operator.roll_back(version)
         policy = await operator.get_policy(new_version)
         if policy.proposal and policy.proposal.rollback_version == version:
-            return await describe_model_change(operator, timeout)
+            return await describe_model_change(operator, policy.proposal, timeout)
         return f"Published the model of version {version} as version {new_version}."
 
     print(call_operator(kit_directory, timeout, roll_back))
 
 
-async def describe_model_change(operator: "OperatorClient", timeout: float) -> str:
-    """Return the state of the proposal once it is applied, or else after `timeout` seconds."""
+async def describe_model_change(
+    operator: "OperatorClient", proposal: "ModelProposal", timeout: float
+) -> str:
+    """Return the state of `proposal` once it is applied, or else after `timeout` seconds.
+
+    Raise `InputError` if another command has withdrawn or replaced it.
+    """
     status = await operator.wait_for_model_change(timeout)
-    if reason := status.describe_proposal():
+    if status.proposal == proposal and (reason := status.describe_proposal()):
         return f"Pending: {reason}. The change then applies by itself; see `fedspectra status`."
+    if (await operator.get_policy(status.head.version)).model != proposal.model:
+        raise InputError(
+            "the model has not changed, because another command has withdrawn the change. Check "
+            "`fedspectra audit`, and repeat this command."
+        )
     return f"The model has changed. The latest version is {status.head.version}."
 
 

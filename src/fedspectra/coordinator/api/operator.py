@@ -133,8 +133,16 @@ async def put_policy(context: ApiContext, request: Request) -> Response:
     change = decode_message(await request.read_body(2 * MAX_MODEL_BYTES), PolicyChange)
     await replica.synchronize()
     validate_policy(change.policy)
-    changes = ", ".join(list_policy_changes(replica.chain.latest.policy, change.policy))
-    detail = textwrap.shorten(changes, _MAX_DETAIL_LENGTH) or "withdrew the proposed model"
+    current, policy = replica.chain.latest.policy, change.policy
+    changes = list_policy_changes(current, policy)
+    if (
+        (pending := current.proposal)
+        and pending != policy.proposal
+        and pending.model != policy.model
+    ):
+        is_rollback = pending.rollback_version is not None
+        changes.insert(0, f"withdrew the {'pending rollback' if is_rollback else 'proposed model'}")
+    detail = textwrap.shorten(", ".join(changes), _MAX_DETAIL_LENGTH)
     create_record = partial(create_audit_record, request, "set-policy", detail=detail)
     version = await publish_amendment(
         replica,

@@ -66,7 +66,8 @@ class Demoter:
         if following_names and len(statuses) < len(config.peers):  # Only one link may be cut.
             relay = min(following_names)
             statuses |= await self._peers.call_peer(relay, "peer-statuses", dict[str, MemberStatus])
-        self._recorded_names = [each.demotion.name for each in statuses.values() if each.demotion]
+        demotions = (status.demotion for name, status in statuses.items() if name != config.name)
+        self._recorded_names = [each.name for each in demotions if each]
         now, silent_names = time.monotonic(), {p.name for p in config.peers} - statuses.keys()
         for name in silent_since.keys() - silent_names:
             del silent_since[name]

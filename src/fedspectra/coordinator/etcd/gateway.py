@@ -23,6 +23,7 @@ from fedspectra.coordinator.etcd.operations import (
     encode_transaction,
 )
 from fedspectra.protocol.errors import FedspectraError, UnavailableError
+from fedspectra.transport.bodies import create_payload
 
 MAX_TRANSACTION_OPERATIONS = 4096
 MAX_REQUEST_BYTES = 8 * 2**20
@@ -173,7 +174,7 @@ class EtcdGateway:
     ) -> AbstractAsyncContextManager[aiohttp.ClientResponse]:
         if self._session is None or self._session.closed:
             raise EtcdUnavailableError("the etcd member of this replica has not caught up")
-        body = msgspec.json.encode(request)
+        body = create_payload([msgspec.json.encode(request)])
         return self._session.post(_BASE_URL + method, data=body, headers=headers)
 
 
