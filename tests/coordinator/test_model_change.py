@@ -3,6 +3,7 @@ import asyncio
 import numpy as np
 import pytest
 from msgspec import UNSET
+from msgspec.structs import replace
 
 from fedspectra.cli.operator import describe_model_change
 from fedspectra.coordinator.pipeline.amender import Amender

@@ -149,6 +149,8 @@ class Transport:
 
         async def attempt_request(pool: ConnectionPool, inactivity_timeout: float) -> Response:
             send_request = partial(pool.send_request, inactivity_timeout=inactivity_timeout)
+            if awaits_body:
+                send_request = partial(send_request, observe_progress=restart_timeout)
             all_headers = {**(headers or {}), TIMEOUT_HEADER: f"{inactivity_timeout:g}"}
             if sequence := self.configuration.current.sequence:
                 all_headers[CONFIGURATION_HEADER] = str(sequence)
@@ -161,10 +163,7 @@ class Transport:
                     "%s: uploading %d bytes with SHA-256 %s to %s",
                     *(self.kit.name, len(body), upload.digest, pool.url + path),
                 )
-            observer = restart_timeout if awaits_body else None
-            response = await send_request(
-                method, path, [body], all_headers, observe_progress=observer
-            )
+            response = await send_request(method, path, [body], all_headers)
             if ADMISSION_HEADER in response.headers:
                 with contextlib.suppress(OSError):
                     await send_request("GET", CONFIRMATION_PATH)
