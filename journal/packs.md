@@ -65,3 +65,16 @@ ready, and wiped the third: 128 models were lost. A start now checks the CRCs of
 recovers a damaged one before it is ready. That covers about 900 versions, where the 1 GiB of single files that
 6a1ceb8 verified covered about 500. The scrub starts at a random version. One flipped bit still costs a whole frame at
 that replica, so equal damage at two replicas is likelier than with single files.
+
+## Ranges from the index
+
+Release 0.4 derived every range from the latest model's size, which [lost versions](bugs/packs-trusted-by-name.md). The options, of which only the last was built:
+
+- **Ranges from each version's own model.** All replicas would still agree, but the packs that 0.4 wrote would not fit, and large manifests would stay unbounded.
+- **The range in the name.** Backups, restores and peers of 0.4 all look a pack up by its last header.
+- **Any range, read from the index.** The replicas need not agree. A pack still ends before each multiple of 128, so they agree again soon after any difference, and a backup
+  from several of them has few overlaps.
+
+A rejoining replica can no longer compute the names to fetch. Probing each missing version's name would cost a timeout per miss beside a silent peer, so a peer lists its ranges.
+
+With manifests of 1.9 MB, the first version raised the peak memory by 116 MiB. It held the pack while it deleted the single files, through a cache of six frames. Without either it is 81 MiB.

@@ -1,0 +1,16 @@
+# Erasures, renewed certificates and a branch's enrollment were lost
+
+`consensus/rejoin_drops_erasures`, `operations/restore_drops_renewed_certificates`, `operations/second_restore_reverts_enrollment`. Found by models testing release 0.4.
+
+**Symptom.** Two disk replacements emptied a bank's directives. A restore dropped them and the renewals. A restore of two branches reverted an account count.
+
+**Cause.** Directives and certificates were in etcd, but not in `OperatorState`, and no replica copied the directives' files. Three failed writes also
+deleted the confirmed file. Enrollments were merged by `change_count`, which counts within one branch.
+
+**Fix.** `OperatorState` has both, so checkpoints, backups (format 4) and restores do. A write of directives compares the replicas' incarnation, and is confirmed once a
+majority's checkpoints have it. Catch-up and the scrub fetch the files, and a lost one is logged, named by `restore` and `backup`, and marked in the reply.
+An input whose audit records of a bank include another's supersedes it. Otherwise the key, the settings and the suspension each follow their latest record.
+
+**Cost.** A checkpoint grows by each bank's PEM certificate, and a write of directives costs one checkpoint. Between branches, the replicas' clocks decide.
+
+**Test.** `tests/coordinator/api/test_directives.py`, `tests/coordinator/restore/test_replicated_state.py`, `test_merged_enrollments.py`.
