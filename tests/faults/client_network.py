@@ -33,7 +33,9 @@ class ClientNetwork:
         """Lose a reply, and duplicate an update, each with `probability`."""
         self._probability, self._unreachable_ports = probability, unreachable_ports
 
-    async def _send_request(self, pool, method, path, *arguments, inactivity_timeout) -> Response:
+    async def _send_request(
+        self, pool, method, path, *arguments, inactivity_timeout, **options
+    ) -> Response:
         client = CURRENT_CLIENT.get()
         pools = self._pools.setdefault(client, set())
         pools.add(pool)
@@ -47,6 +49,7 @@ class ClientNetwork:
                 path,
                 *arguments,
                 inactivity_timeout=inactivity_timeout,
+                **options,
             )
 
         async def send_duplicate() -> None:

@@ -27,6 +27,7 @@ async def send_recorded_request(
     headers=None,
     *,
     inactivity_timeout: float = INACTIVITY_TIMEOUT,
+    **options,
 ) -> Response:
     """Send one request. Without a reply no `Exchange` is written: the outcome is unknown."""
     start = time.monotonic()
@@ -35,7 +36,7 @@ async def send_recorded_request(
     if path == UPDATES_PATH:
         history.write_event(Submission(client, start, request))
     response = await _send_request(
-        pool, method, path, body, headers, inactivity_timeout=inactivity_timeout
+        pool, method, path, body, headers, inactivity_timeout=inactivity_timeout, **options
     )
     end = time.monotonic()
     if path.startswith(f"{UPDATES_PATH}/") and response.status == 200:
