@@ -9,7 +9,10 @@ deleted the confirmed file. Enrollments were merged by `change_count`, which cou
 
 **Fix.** `OperatorState` has both, so checkpoints, backups (format 4) and restores do. A write of directives compares the replicas' incarnation, and is confirmed once a
 majority's checkpoints have it. Catch-up and the scrub fetch the files, and a lost one is logged, named by `restore` and `backup`, and marked in the reply.
-An input whose audit records of a bank include another's supersedes it. Otherwise the key, the settings and the suspension each follow their latest record.
+An input whose audit records of a bank include another's supersedes it. Otherwise each field follows the record that has last changed it.
+
+A model that reviewed the first version found four gaps, now closed. A restore without one file waited for a silent peer. A replica that was no input did not add its later
+record. The data directories of 0.4 have the records only in etcd. And every `enroll` counted as a change of the codes and the suspension.
 
 **Cost.** A checkpoint grows by each bank's PEM certificate, and a write of directives costs one checkpoint. Between branches, the replicas' clocks decide.
 

@@ -43,6 +43,7 @@ def create_operator_notifier(_directory, _monkeypatch, is_available):
     policy = SimpleNamespace(rounds=SimpleNamespace(round_deadline=240))
     replica = SimpleNamespace(
         is_ready=True,
+        is_halted=False,
         config=SimpleNamespace(name="replica-1", describe_exclusion=lambda: None),
         health=SimpleNamespace(
             has_majority=True,

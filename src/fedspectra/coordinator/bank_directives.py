@@ -3,14 +3,14 @@
 import asyncio
 import logging
 import time
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from pathlib import Path
 
 import msgspec
 
 from fedspectra.coordinator.etcd.gateway import EtcdGateway
-from fedspectra.coordinator.etcd.operations import Put, create_unchanged_condition
+from fedspectra.coordinator.etcd.operations import KeyValue, Put, create_unchanged_condition
 from fedspectra.coordinator.storage.directives import write_directives
 from fedspectra.coordinator.storage.metadata import MetadataStore
 from fedspectra.coordinator.storage.replication import BlobNotFoundError, ReplicatedStore
@@ -32,7 +32,7 @@ async def read_directives_records(
 ) -> dict[ClientId, DirectivesRecord]:
     """Return every bank's record at `revision` (0: the member's latest)."""
     items = (await gateway.read_range(_KEY_PREFIX, True, revision, serializable=True)).items
-    return {item.key.removeprefix(_KEY_PREFIX): _decode_record(item.value) for item in items}
+    return {item.key.removeprefix(_KEY_PREFIX): _decode_record(item) for item in items}
 
 
 def create_record_write(bank: ClientId, record: DirectivesRecord) -> Put:
@@ -76,7 +76,7 @@ class DirectiveStore:
 
     async def find_record(self, bank: ClientId) -> DirectivesRecord | None:
         items = (await self._gateway.read_range(_KEY_PREFIX + bank)).items
-        return _decode_record(items[0].value) if items else None
+        return _decode_record(items[0]) if items else None
 
     def write_file(self, bank: ClientId, digest: Digest, parts: Sequence[Buffer]) -> None:
         """Store one file durably on this replica. This blocks."""
@@ -84,8 +84,13 @@ class DirectiveStore:
         path = locate_directives(self._directory, bank, digest)
         write_directives(path, parts, record.digest if record else None)
 
-    async def store_directives(self, bank: ClientId, content: bytes) -> None:
-        """Replace the directives of `bank` on a majority, or raise `UnavailableError`."""
+    async def store_directives(
+        self, bank: ClientId, content: bytes, stored_at: int | None = None
+    ) -> None:
+        """Replace the directives of `bank` on a majority, or raise `UnavailableError`.
+
+        With `stored_at`, this repeats an earlier write, which replaces no later one.
+        """
         basis, digest = self._metadata.view, compute_digest(content)
         await asyncio.gather(
             asyncio.to_thread(self.write_file, bank, digest, [content]),
@@ -93,10 +98,12 @@ class DirectiveStore:
         )
         result = await self._gateway.read_range(key := _KEY_PREFIX + bank)
         value = result.items[0].value if result.items else None
-        previous = _decode_record(value) if value else DirectivesRecord(digest)
-        record = DirectivesRecord(
-            digest, max(time.time_ns(), previous.stored_at + 1), previous.change_count + 1
-        )
+        previous = _decode_record(result.items[0]) if value else DirectivesRecord(digest)
+        if stored_at is None:
+            stored_at = max(time.time_ns(), previous.stored_at + 1)
+        elif stored_at <= previous.stored_at:
+            return
+        record = DirectivesRecord(digest, stored_at, previous.change_count + 1)
         write = create_record_write(bank, record)
         condition = create_unchanged_condition(key, value, result.revision)
         await self._metadata.record_files(
@@ -104,6 +111,19 @@ class DirectiveStore:
         )
         if await self.find_record(bank) != record:
             raise UnavailableError("a replica has started, or another write has come first")
+
+    async def repeat_lost_writes(self, saved_records: Mapping[ClientId, DirectivesRecord]) -> None:
+        """Store those of this replica's `saved_records` again that a restore has not read."""
+        records = await self.read_records()
+        for bank, saved in saved_records.items():
+            current = records.get(bank, DirectivesRecord(""))
+            if saved.stored_at > current.stored_at and saved.digest != current.digest:
+                try:
+                    content = await self.read_file(bank, saved.digest)
+                except (BlobNotFoundError, UnavailableError) as error:
+                    logger.warning("cannot store the directives of %s again: %s", bank, error)
+                else:
+                    await self.store_directives(bank, content, saved.stored_at)
 
     async def read_file(self, bank: ClientId, digest: Digest, must_store: bool = False) -> bytes:
         """Like `ReplicatedStore.read_blob`, for the directives `digest` of `bank`."""
@@ -152,8 +172,8 @@ def _get_peer_path(bank: ClientId, digest: Digest) -> str:
     return f"{PEER_DIRECTIVES_PREFIX}{bank}/{digest}"
 
 
-def _decode_record(value: bytes) -> DirectivesRecord:
-    """Release 0.4 stored only the digest."""
-    if value.startswith(b"["):
-        return msgspec.json.decode(value, type=DirectivesRecord)
-    return DirectivesRecord(value.decode())
+def _decode_record(item: KeyValue) -> DirectivesRecord:
+    """Release 0.4 stored only the digest. The revision then orders the copies of one cluster."""
+    if item.value.startswith(b"["):
+        return msgspec.json.decode(item.value, type=DirectivesRecord)
+    return DirectivesRecord(item.value.decode(), item.mod_revision)

@@ -35,6 +35,7 @@ from fedspectra.coordinator.revocations import RevocationMirror
 from fedspectra.coordinator.rounds.state import RoundState
 from fedspectra.coordinator.status import describe_round
 from fedspectra.coordinator.storage.chain import VersionChain
+from fedspectra.coordinator.storage.checkpoint import read_checkpoint_file
 from fedspectra.coordinator.storage.disk import DiskStore
 from fedspectra.coordinator.storage.metadata import MetadataStore
 from fedspectra.coordinator.storage.packing import Packer
@@ -359,10 +360,15 @@ class Replica:
             await genesis.initialize_cluster(content, self.metadata, self.store)
 
     async def _complete_restore(self) -> None:
-        """Repeat the stored revocations that the cluster lacks, then record the restore's floor."""
+        """Repeat the saved revocations and directives that the cluster lacks; record the floor."""
         kit_directory, gateway = self.config.kit_directory, self.member.gateway
         is_first_start = await find_unrecorded_floor(kit_directory, gateway) is not None
         await self._revocations.repeat_lost_revocations(is_first_start)
+        saved = None
+        with contextlib.suppress(StorageError):  # The revocations' check has reported that.
+            saved = await asyncio.to_thread(read_checkpoint_file, self.store.disk.checkpoint_path)
+        if saved and saved.history_id != self.member.state.history_id and self.state.is_upgraded:
+            await self.directives.repeat_lost_writes(saved.state.directives or {})
         await record_version_floor(kit_directory, gateway)
 
     async def _drive_rounds(self) -> None:

@@ -3,12 +3,23 @@
 import shutil
 
 import pytest
+from msgspec import UNSET
+from msgspec.structs import replace
 
+from fedspectra.coordinator.etcd import admission
+from fedspectra.coordinator.restore import restore_replica
 from fedspectra.coordinator.storage import recovery
+from fedspectra.coordinator.storage.checkpoint import read_checkpoint, save_checkpoint
 from fedspectra.coordinator.storage.directives import KEPT_FILE_COUNT
+from fedspectra.coordinator.storage.disk import DiskStore
 from fedspectra.protocol.bank_records import DIRECTIVES_PATH, MAX_DIRECTIVES_BYTES
 from tests.support.coordinator.cluster import run_cluster
-from tests.support.coordinator.restore.steps import back_up, restore_cluster, stop_cluster
+from tests.support.coordinator.restore.steps import (
+    back_up,
+    restore_cluster,
+    stop_cluster,
+    synchronize_disks,
+)
 
 
 async def read_directives(cluster, index, bank="a"):
@@ -85,3 +96,37 @@ async def test_restore_names_the_bank_whose_latest_directives_are_lost(tmp_path,
 
         assert ["erasures and pin of a" in each for each in result.losses] == [True]
         assert await read_directives(cluster, 0) == (b"earlier" if has_backup else b"")
+
+
+async def test_restore_without_a_file_is_ready_beside_a_silent_replica(tmp_path, monkeypatch):
+    monkeypatch.setattr(admission, "SILENT_REPLICA_TIMEOUT", 1.0)
+    async with run_cluster(tmp_path, {"a": 1}, 3) as cluster:
+        await cluster.request("a", "POST", DIRECTIVES_PATH, b"erasures")
+        await back_up(cluster)
+        await stop_cluster(cluster, 0, 1, 2)
+        shutil.rmtree(tmp_path / "backup" / "directives")
+        await restore_replica(cluster.load_config(0), 100, tmp_path / "backup")
+        await cluster.start_replicas(0, 1)
+        assert await read_directives(cluster, 1) == b""
+
+
+async def test_replica_adds_the_directives_that_a_restore_has_not_read(tmp_path):
+    async with run_cluster(tmp_path, {"a": 1}, 3) as cluster:
+        await cluster.request("a", "POST", DIRECTIVES_PATH, b"earlier")
+        await synchronize_disks(cluster)
+        await cluster.stop_replicas(0)
+        await cluster.request("a", "POST", DIRECTIVES_PATH, b"later")
+        await stop_cluster(cluster)
+        await restore_cluster(cluster, 100)
+        assert await read_directives(cluster, 0) == b"later"
+
+
+async def test_restore_reads_the_directives_that_a_checkpoint_of_release_0_4_lacks(tmp_path):
+    async with run_cluster(tmp_path, {"a": 1}) as cluster:
+        await cluster.request("a", "POST", DIRECTIVES_PATH, b"erasures")
+        await stop_cluster(cluster)
+        saved = read_checkpoint(directory := cluster.get_data_directory(0))
+        state = replace(saved.state, certificates=UNSET, directives=UNSET)
+        save_checkpoint(DiskStore(directory), replace(saved, state=state), retires_previous=False)
+        await restore_cluster(cluster, 100)
+        assert await read_directives(cluster, 0) == b"erasures"

@@ -23,6 +23,7 @@ async def test_outage_keeps_its_id_while_the_replica_follows_the_head():
         health=SimpleNamespace(has_majority=True, rank_replicas=lambda: ["sender"]),
         chain=SimpleNamespace(latest=SimpleNamespace(policy=policy), versions=[]),
         is_ready=True,
+        is_halted=False,
         get_status=lambda: status,
     )
     notifier, ids = Notifier(replica, URL("http://localhost")), []

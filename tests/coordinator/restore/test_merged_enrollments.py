@@ -35,6 +35,7 @@ def create_state(changes):
     [
         ({2: SUSPEND, 3: RESUME}, {4: RESIZE}, (50, OLD_KEY, False, False)),
         ({2: RESIZE}, {3: SUSPEND, 4: RESUME, 5: SUSPEND}, (50, OLD_KEY, True, False)),
+        ({2: SUSPEND}, {3: RESIZE}, (50, OLD_KEY, True, False)),
         ({2: REVOKE, 3: READMIT}, {4: RESIZE}, (50, NEW_KEY, False, False)),
         ({2: REVOKE}, {3: RESIZE, 4: SUSPEND}, (50, OLD_KEY, True, True)),
         pytest.param({9: SUSPEND}, {9: SUSPEND, 2: RESUME}, (10, OLD_KEY, False, False), id="skew"),
@@ -46,3 +47,9 @@ def test_each_setting_follows_its_latest_change(first, second, expected):
         for state in (merged, *(merge_operator_states([each, merged]) for each in states)):
             bank = state.enrollments["a"]
             assert (bank.account_count, bank.key_digest, bank.suspended, bank.revoked) == expected
+
+
+def test_new_account_count_keeps_the_codes_of_another_branch():
+    states = [create_state({2: {"bank_codes": ("C",)}}), create_state({3: RESIZE})]
+    bank = merge_operator_states(states).enrollments["a"]
+    assert (bank.bank_codes, bank.account_count) == (("C",), 50)

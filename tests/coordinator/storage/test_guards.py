@@ -17,7 +17,6 @@ from fedspectra.coordinator.etcd.failures import InvalidDataError
 from fedspectra.coordinator.etcd.gateway import EtcdChecksumError, EtcdUnavailableError
 from fedspectra.coordinator.etcd.operations import (
     MISMATCH_KEY,
-    Compare,
     Put,
 )
 from fedspectra.coordinator.rounds.records import Batch, StaleRejection
@@ -299,19 +298,6 @@ async def test_divergence_is_detected_after_the_flipped_bit_is_restored(tmp_path
         await assert_view_is_unconfirmed(damaged)
         await other._write_barrier()
         assert other.view.state == intact.view.state != damaged.view.state
-
-
-@pytest.mark.parametrize("field", ["mod_revision", "version"])
-async def test_restored_bit_is_detected_in_a_transaction_of_release_0_3(tmp_path, field):
-    async with MemberCluster(tmp_path, 3) as cluster:
-        _, damaged, _ = await create_initialized_stores(tmp_path, cluster)
-        gateway, key = cluster.members[0].gateway, STATE_PREFIX + "incarnation"
-        [item] = (await gateway.read_range(key)).items
-        equivalent = Compare(key, "version", "==", item.version)
-        condition = Compare(key, "mod", "==", item.mod_revision, equivalent)
-        async with flip_temporarily(cluster, key, field):
-            assert (await gateway.transact([condition], [Put("record", b"")])).succeeded
-        await assert_view_is_unconfirmed(damaged)
 
 
 @pytest.mark.parametrize("field", ["mod_revision", "value"])

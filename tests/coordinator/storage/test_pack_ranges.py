@@ -89,7 +89,8 @@ async def test_smaller_model_gets_longer_packs_and_no_version_is_packed_twice(
         for base_version in range(8, 13):
             await consortium.run_round(base_version, SMALLER)
         directory = replica.config.data_directory
-        await wait_until(lambda: 11 in count_packed_versions(directory))
+        name = replica.chain.find_header_digest(11)
+        await wait_until(lambda: name in replica.store.disk.packs.intact_names)
 
         assert count_packed_versions(directory) == Counter(range(12))
         ranges = sorted(replica.store.disk.packs.list_intact_packs().values())

@@ -4,16 +4,16 @@ import asyncio
 import contextlib
 import functools
 import re
-import tempfile
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Mapping, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from http import HTTPStatus
 from pathlib import Path
-from typing import IO, Any, NamedTuple, Protocol, TypeVar
+from typing import Any, NamedTuple, Protocol, TypeVar
 
 import msgspec
 from aiohttp import web
 
+from fedspectra.coordinator.http.spool import BodySpool
 from fedspectra.pki.identity import Identity, get_peer_identity
 from fedspectra.protocol.errors import UnavailableError
 from fedspectra.protocol.limits import MAX_CONTROL_BYTES
@@ -112,7 +112,7 @@ class LocalConnection:
         )
         self._content = request.content
         self._transport = request.transport
-        self._spool: IO[bytes] | None = None
+        self._spool: BodySpool | None = None
 
     def take_small_body(self) -> bytes | None:
         """Return the body if it is small and has arrived, in place of `receive_body`."""
@@ -121,25 +121,20 @@ class LocalConnection:
 
     async def receive_body(self, parse: BodyParser[Any] | None) -> list[bytes]:
         if self._spool:
-            with _convert_spool_errors():
-                return [await asyncio.to_thread(self._spool.read)]
+            return [await self._spool.read_body()]
         async with self._limit_upload_time():
             return await read_chunks(self._content, _UPLOAD_INACTIVITY_TIMEOUT)
 
     async def spool_body(self, directory: Path) -> None:
-        with _convert_spool_errors():
-            self._spool = spool = tempfile.TemporaryFile(dir=directory)  # noqa: SIM115
-            async with self._limit_upload_time():
-                while not self._content.at_eof():
-                    async with asyncio.timeout(_UPLOAD_INACTIVITY_TIMEOUT):
-                        chunk = await self._content.read(_SPOOL_CHUNK_BYTES)
-                    await asyncio.to_thread(spool.write, chunk)
-            await asyncio.to_thread(spool.seek, 0)
+        self._spool = BodySpool(directory)
+        async with self._limit_upload_time():
+            while not self._content.at_eof():
+                async with asyncio.timeout(_UPLOAD_INACTIVITY_TIMEOUT):
+                    await self._spool.append_chunk(await self._content.read(_SPOOL_CHUNK_BYTES))
 
     def delete_spool(self) -> None:
         if self._spool:
-            with contextlib.suppress(OSError):  # A failed write is repeated here.
-                self._spool.close()
+            self._spool.delete_file()
 
     def send_interim_reply(self, status: HTTPStatus) -> None:
         if not self._transport.is_closing():  # aiohttp has no method for this.
@@ -162,14 +157,6 @@ class LocalConnection:
                 f"{length} bytes did not arrive within {timeout:.0f} s, or paused "
                 f"for {_UPLOAD_INACTIVITY_TIMEOUT:g} s"
             ) from None
-
-
-@contextlib.contextmanager
-def _convert_spool_errors() -> Iterator[None]:
-    try:
-        yield
-    except OSError as error:
-        raise UnavailableError(f"cannot keep the request's body on disk: {error}") from error
 
 
 class Request:

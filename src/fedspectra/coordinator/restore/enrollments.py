@@ -1,7 +1,9 @@
 """Merging the enrollments of a restore's inputs, whose histories may have branched."""
 
+import re
 from collections import defaultdict
 from collections.abc import Callable, Sequence
+from operator import attrgetter, methodcaller
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -11,6 +13,11 @@ from fedspectra.protocol.kit import Enrollment
 from fedspectra.protocol.operator import AuditRecord, OperatorState
 
 _ACTIONS = ("enroll", "revoke", "suspend", "resume")
+_DETAIL_PATTERN = re.compile(
+    "(?P<account_count>[0-9]+) accounts, key [0-9a-f]+"
+    "(, bank codes (?P<bank_codes>.*?))?(?P<suspended>, suspended)?"
+)
+_INITIAL_VALUES: dict[str, object] = {"account_count": None, "bank_codes": None, "suspended": False}
 
 
 class _Branch(NamedTuple):
@@ -19,8 +26,13 @@ class _Branch(NamedTuple):
     enrollment: Enrollment
     records: list[AuditRecord]
 
-    def find_change_time(self, *actions: str) -> float:
-        return max((r.recorded_at for r in self.records if r.action in actions), default=0.0)
+    def find_change_time(self, field: str) -> float:
+        """Return when a record last gave the enrollment's `field` another value, or 0."""
+        value, changed_at = _INITIAL_VALUES[field], 0.0
+        for record in sorted(self.records, key=attrgetter("recorded_at")):
+            if (new_value := _parse_fields(record).get(field, value)) != value:
+                value, changed_at = new_value, record.recorded_at
+        return changed_at
 
     def find_key_time(self) -> float:
         """Return when the enrollment's key was first enrolled, or 0 for one of the genesis."""
@@ -32,7 +44,7 @@ def merge_enrollments(states: Sequence[OperatorState]) -> dict[ClientId, Enrollm
     """Return each bank's enrollment with the changes of all `states`.
 
     An input that has all of another's audit records of the bank, and more, supersedes that one.
-    Otherwise the key, the settings and the suspension each follow their latest record.
+    Otherwise each field follows the record that has last changed it.
     """
     branches: defaultdict[ClientId, list[_Branch]] = defaultdict(list)
     for state in sorted(states, key=lambda state: len(state.audit_log), reverse=True):
@@ -52,11 +64,16 @@ def _merge_branches(branches: list[_Branch]) -> Enrollment:
         return max(latest, key=lambda b: (find_time(b), b.enrollment.change_count)).enrollment
 
     key = select_enrollment(_Branch.find_key_time)
-    suspension = select_enrollment(lambda b: b.find_change_time("enroll", "suspend", "resume"))
-    return replace(
-        select_enrollment(lambda branch: branch.find_change_time("enroll")),
-        key_digest=key.key_digest,
-        revoked=key.revoked,
-        suspended=suspension.suspended,
-        change_count=max(branch.enrollment.change_count for branch in branches),
-    )
+    fields = {
+        field: getattr(select_enrollment(methodcaller("find_change_time", field)), field)
+        for field in _INITIAL_VALUES
+    }
+    return replace(key, **fields, change_count=max(b.enrollment.change_count for b in branches))
+
+
+def _parse_fields(record: AuditRecord) -> dict[str, object]:
+    """Return the values that the result `record` of `describe_change` states."""
+    if match := _DETAIL_PATTERN.fullmatch(record.detail):
+        return match.groupdict() | {"suspended": bool(match["suspended"])}
+    is_suspension = record.action in ("suspend", "resume")
+    return {"suspended": record.action == "suspend"} if is_suspension else {}

@@ -6,6 +6,7 @@ from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
+from fedspectra.coordinator.bank_directives import format_loss_name
 from fedspectra.coordinator.config import ReplicaConfig
 from fedspectra.coordinator.etcd.restore_rule import create_epoch
 from fedspectra.coordinator.etcd.status import MemberState
@@ -17,6 +18,7 @@ from fedspectra.coordinator.restore.history import compute_change_digest
 from fedspectra.coordinator.restore.plan import RestorePlan, plan_restore
 from fedspectra.coordinator.restore.sources import (
     Source,
+    add_bank_records,
     load_backup,
     load_data_directory,
     load_source,
@@ -79,6 +81,7 @@ async def restore_replica(
     async with open_member_storage(config.data_directory) as storage:
         sources = [await load_data_directory(config, storage, config.data_directory)]
         sources += [await load_source(config, storage, path) for path in source_paths]
+        sources = [await add_bank_records(config, storage, source) for source in sources]
         sources += filter(None, [backup])
         if exclusion := config.describe_exclusion():
             raise InputError(
@@ -108,6 +111,8 @@ async def restore_replica(
             if (content := files.read_directives(bank, record.digest)) is not None:
                 path = locate_directives(config.data_directory, bank, record.digest)
                 write_directives(path, [content], None)
+            else:
+                disk.record_loss(format_loss_name(record.digest))
         config.configuration.write_file()
         change_digests = plan.summary.change_digests | {compute_change_digest(audit_record)}
         summary = plan.summary._replace(change_digests=change_digests, version_floor=version_floor)

@@ -5,6 +5,9 @@ import logging
 from pathlib import Path
 from typing import NamedTuple
 
+from msgspec import UNSET
+from msgspec.structs import replace
+
 from fedspectra.coordinator.config import ReplicaConfig
 from fedspectra.coordinator.etcd.gateway import EtcdError
 from fedspectra.coordinator.etcd.membership import read_history_id
@@ -107,6 +110,27 @@ async def load_data_directory(
         except (EtcdError, FileNotFoundError) as error:
             read_error = None if saved and saved.points and saved.has_state else str(error)
     return Source(directory, directory, tuple(filter(None, checkpoints)), read_error=read_error)
+
+
+async def add_bank_records(config: ReplicaConfig, storage: MemberStorage, source: Source) -> Source:
+    """Return `source` with the certificates and directives that release 0.4 kept only in etcd."""
+    if not source.checkpoints or (first := source.checkpoints[0]).state.directives is not UNSET:
+        return source
+    if not (path := source.directory / DATABASE_PATH).exists():
+        return source
+    try:
+        stored = await _read_database(config, storage, path)
+    except EtcdError as error:
+        logger.warning(
+            "the banks' erasures and renewed certificates in %s are lost: %s", path, error
+        )
+        return source
+    if stored is None:
+        return source
+    state = replace(
+        first.state, certificates=stored.state.certificates, directives=stored.state.directives
+    )
+    return source._replace(checkpoints=(replace(first, state=state), *source.checkpoints[1:]))
 
 
 async def read_stored_content(
