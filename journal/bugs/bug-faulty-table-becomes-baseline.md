@@ -9,6 +9,8 @@
 **Fix.** The monitor also keeps the previous table during an incident. Another column is faulty if it differs from both, which drift does not cause. A client without a profile,
 at a bank with an open incident of its columns, keeps reporting the fault until a table reverses a change that would be a fault.
 
-**Cost.** If the table was corrected while the profile was lost, the incident needs `accept-baseline`, and the message says so. A second fault in that state can look like the correction.
+A model that tested this fix showed that a second wrong join passed for the correction of the first, so joins no longer count as one.
+
+**Cost.** After a wrong join, or if the table was corrected while the profile was lost, the incident needs `accept-baseline`, and the message says so. A second fault in that state can look like the correction.
 
 **Test.** `tests/client/test_feature_monitor.py`

@@ -13,6 +13,9 @@ ingests the stored features, and is unready for a model that needs more. Another
 
 Filling the added features of the stored accounts with NaN was rejected: the bank would train and score on values that it never had.
 
+A model that tested this fix found a regression: a table that was held for a missing column stayed held after the model had dropped that column. The stored features are now given
+up if the files lack only those that no model needs (`tests/client/test_readiness.py`).
+
 **Cost.** A bank that changes an option and halves a table at once now needs `confirm-input`. A feature change no longer reads the transfers.
 
 **Tests.** `tests/graph/test_store_option_changes.py`, and the last test of `tests/client/test_model_change.py`

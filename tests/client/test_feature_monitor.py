@@ -19,6 +19,8 @@ from fedspectra.protocol.update import ModelVersion, Update
 TABLES = [*generate_days(1000, 70, seed=0)]
 VERSION = ModelVersion(1, Policy(model=ModelSpec(feature_names=())), {}, None)
 DIAGNOSIS = Diagnosis(kind="features", rate=1, first_snapshot=2, evidence={"feature_columns": 4.0})
+INCIDENT = SimpleNamespace(is_open=True, is_accepted=False, evidence=DIAGNOSIS.evidence)
+FLAGGED_VERSION = dataclasses.replace(VERSION, entry=SimpleNamespace(incidents=[INCIDENT]))
 
 
 def check_table(directory, table, version=VERSION):
@@ -77,18 +79,21 @@ def test_columns_that_drift_during_a_long_incident_are_no_fault(tmp_path):
     [
         {"age": pl.col("age") * 100},
         {"age": pl.when(pl.col("account_id") % 10 == 0).then("age")},
-        {"account_id": pl.col("account_id").shuffle(0)},
     ],
 )
 def test_incident_outlasts_a_lost_profile_until_a_correction(tmp_path, columns):
-    incident = SimpleNamespace(is_open=True, is_accepted=False, evidence=DIAGNOSIS.evidence)
-    version = dataclasses.replace(VERSION, entry=SimpleNamespace(incidents=[incident]))
     faulty = TABLES[0].with_columns(**columns)
     for table in (faulty, faulty.with_columns(pl.col("tenure_days") + 1)):
-        (message,) = check_table(tmp_path, table, version)
+        (message,) = check_table(tmp_path, table, FLAGGED_VERSION)
         assert "no profile" in message
     for table in TABLES[2:4]:
-        assert check_table(tmp_path, table, version) == []
+        assert check_table(tmp_path, table, FLAGGED_VERSION) == []
+
+
+def test_another_wrong_join_is_no_correction_after_a_lost_profile(tmp_path):
+    for seed, table in enumerate(TABLES[:3]):
+        table = table.with_columns(pl.col("account_id").shuffle(seed))
+        assert check_table(tmp_path, table, FLAGGED_VERSION)
 
 
 @pytest.mark.parametrize("is_misjoined", [False, True])

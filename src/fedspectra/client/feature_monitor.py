@@ -108,8 +108,8 @@ class FeatureMonitor:
         if state.baseline is None:
             messages = _UNKNOWN_FAULTS if has_incident else {}
         elif known.messages == _UNKNOWN_FAULTS:
-            # A correction is the reverse of a fault.
-            is_corrected = _find_faults(profile, state.baseline, stabilities)
+            # A correction is the reverse of a fault. That of a wrong join looks like another one.
+            is_corrected = _find_faults(profile, state.baseline, dict.fromkeys(profile.names, 0.0))
             messages = {} if is_accepted or is_corrected else _UNKNOWN_FAULTS
         elif (comparison := ProfileComparison(state.baseline, profile)).is_comparable:
             is_distant = may_follow_gap and not known.messages

@@ -50,7 +50,7 @@ class ModelReadiness:
             each: self._find_problem(each, source, stored) if len(models) > 1 else None
             for each in models
         }
-        if self._accounts_problem and len(models) > 1:
+        if self._accounts_problem:
             problems |= self._find_abandoned_models(latest.policy.model, [*models], source, stored)
         usable = next((each for each in versions if not problems[each.policy.model]), latest)
         self._unusable_model = None if usable is latest else latest.policy.model
@@ -139,8 +139,9 @@ class ModelReadiness:
             for each in models
             if (removed := {*each.feature_names} - names)
         }
+        unused = {*stored} - names  # The snapshot can have those of a model that is gone.
         if (
-            not any(problems.values())
+            not (any(problems.values()) or (unused and self._read_features(unused, source)))
             or (pinned and problems.get(pinned.policy.model))
             or self._read_features(names, source)
         ):
