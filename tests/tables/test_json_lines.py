@@ -132,3 +132,11 @@ def test_last_part_without_payees_can_be_inspected(tmp_path):
     write_records(tmp_path, parts | {"a.json": [{"account_id": 1}]})
     source = BankSource(accounts=tmp_path / "a.json", transfers=tmp_path / "t", settle_seconds=0)
     assert inspect_source(source).transfer_count == 2
+
+
+@pytest.mark.parametrize("key", ["memo", 'a "b"', "a\\b", "", "größe"])
+@pytest.mark.parametrize("account_id", [-(2**63), 2**63, 10**40])
+def test_any_key_and_any_integer_is_read_in_every_block(tmp_path, monkeypatch, key, account_id):
+    monkeypatch.setattr("fedspectra.tables.json_file._BLOCK_BYTES", 1)
+    write_records(tmp_path, {"a.json": [{"src": account_id, "dst": 2, key: 1}] * 2})
+    assert read_parts(tmp_path)["src"].cast(str).to_list() == [str(account_id)] * 2

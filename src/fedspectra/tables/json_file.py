@@ -19,6 +19,7 @@ from fedspectra.tables.json_records import (
     decode_lines,
     decode_record,
     list_columns,
+    read_known_columns,
 )
 from fedspectra.tables.parts import Part
 
@@ -69,6 +70,8 @@ class JsonFile:
     def _parse_block(
         self, line_count: int, block: bytes, columns: Sequence[str], context: FileContext
     ) -> pl.DataFrame:
+        if (frame := read_known_columns(block, (*self.names,), columns)) is not None:
+            return frame
         return create_frame(_decode_block(self._part, line_count, block), columns)
 
 
@@ -77,6 +80,8 @@ def _read_names(part: Part) -> list[str]:
     """Return the columns of all lines, because most writers omit a key whose value is null."""
     names: list[str] = []
     for line_count, block in _iter_blocks(part):
+        if read_known_columns(block, (*names,), ()) is not None:
+            continue
         known = {*map(normalize_name, names)}
         columns = list_columns(_decode_block(part, line_count, block))
         names += [name for name in columns if normalize_name(name) not in known]

@@ -3,7 +3,9 @@
 import json
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
+from functools import lru_cache
 from itertools import chain
+from operator import attrgetter
 from types import NoneType
 from typing import Any
 
@@ -42,6 +44,29 @@ def decode_lines(block: bytes) -> list[Record]:
         return [decode_record(line) for line in block.split(b"\n") if line.strip()]
 
 
+def read_known_columns(
+    block: bytes, keys: tuple[str, ...], names: Sequence[str]
+) -> pl.DataFrame | None:
+    """Return `create_frame` of the lines of `block`, or None unless they have only `keys`.
+
+    It is twice as fast, because it creates no dictionaries.
+    """
+    try:
+        rows = _create_decoder(keys).decode_lines(block)
+    except (ValueError, RecursionError):
+        return None
+    values = ([*map(attrgetter(f"field_{keys.index(name)}"), rows)] for name in names)
+    return pl.DataFrame([*map(_create_column, names, values)])
+
+
+@lru_cache(maxsize=64)
+def _create_decoder(keys: tuple[str, ...]) -> msgspec.json.Decoder[Any]:
+    names = {f"field_{index}": key for index, key in enumerate(keys)}
+    fields = [(name, Any, None) for name in names]
+    row_type = msgspec.defstruct("Row", fields, rename=names, gc=False, forbid_unknown_fields=True)
+    return msgspec.json.Decoder(row_type)
+
+
 def list_columns(records: Sequence[Record]) -> dict[str, list[str]]:
     """Return the keys of `records` by the name of their column.
 
@@ -65,33 +90,30 @@ def create_frame(records: Sequence[Record], names: Iterable[str] | None = None) 
     """Return the columns `names`, by default all, of `records`. An absent key is null."""
     columns = list_columns(records)
     by_name = {normalize_name(name): keys for name, keys in columns.items()}
-    return pl.DataFrame(
-        [
-            _create_column(name, records, columns.get(name) or by_name.get(normalize_name(name)))
-            for name in (columns if names is None else names)
-        ]
-    )
+    frame = []
+    for name in columns if names is None else names:
+        key, *other_keys = columns.get(name) or by_name.get(normalize_name(name)) or [name]
+        if other_keys:
+            values = [_merge_values(record, [key, *other_keys]) for record in records]
+        else:
+            values = [record.get(key) for record in records]
+        frame.append(_create_column(name, values))
+    return pl.DataFrame(frame)
 
 
-def _create_column(name: str, records: Sequence[Record], keys: list[str] | None) -> pl.Series:
-    """Return Int64 or Float64 if that type holds all values of `keys` exactly, and else text."""
-    key, *other_keys = keys or [name]
-    if other_keys:
-        values = [_merge_values(record, [key, *other_keys]) for record in records]
-    else:
-        values = [record.get(key) for record in records]
+def _create_column(name: str, values: list[Any]) -> pl.Series:
+    """Return Int64 or Float64 if that type holds all `values` exactly, and else text."""
     types = {*map(type, values)} - {NoneType}
     if types <= {str}:
         return pl.Series(name, values, pl.String)
     if types == {float}:
         return pl.Series(name, values, pl.Float64)
-    if types <= {int, float}:
-        integers = [value for value in values if type(value) is int]
-        magnitude = max(max(integers), -min(integers))
-        if types == {int} and magnitude < 2**63:
-            return pl.Series(name, values, pl.Int64)
-        if magnitude < _MAX_EXACT_FLOAT:
-            return pl.Series(name, values, pl.Float64)
+    if types == {int}:
+        integers = pl.Series(name, values, pl.Int64, strict=False)
+        if integers.null_count() == values.count(None):
+            return integers
+    elif types == {int, float} and all(abs(v) < _MAX_EXACT_FLOAT for v in values if type(v) is int):
+        return pl.Series(name, values, pl.Float64)
     return pl.Series(name, [*map(_format_value, values)], pl.String)
 
 
