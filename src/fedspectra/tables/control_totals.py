@@ -42,19 +42,21 @@ class ControlTotalsReader:
 
 def _read_part(table: Table, part: Part) -> pl.DataFrame:
     opened, frames = OpenPart(table, part), []
-    columns = opened.header.resolve_roles(table.roles, table.options)
     context = replace(opened.context, table=TableProbe())
     with translate_read_errors(part):
-        for decode in opened.iter_decoders([*columns.values()]):
+        for decode in opened.iter_decoders():
             batch = decode(context)
-            frames.append(_convert_totals({r: batch[name] for r, name in columns.items()}, context))
+            frames.append(convert_totals(batch, opened.converter.roles, context))
             context.row_offset += len(batch)
     part.check_unchanged()
     return pl.concat(frames)
 
 
-def _convert_totals(values: dict[str, pl.Series], context: FileContext) -> pl.DataFrame:
-    """Return the canonical frame of one batch, whose columns are the `values` of each role."""
+def convert_totals(
+    batch: pl.DataFrame, roles: dict[str, str], context: FileContext
+) -> pl.DataFrame:
+    """Return the canonical frame of `batch`. `roles` maps each role to its column."""
+    values = {role: batch[name] for role, name in roles.items()}
     starts, ends = (convert_timestamps(values[role], context) for role in CONTROL_TOTAL_ROLES[:2])
     counts = convert_numbers(values["row_count"], context, pl.Float64())
     for role, numbers in zip(CONTROL_TOTAL_ROLES, (starts, ends, counts), strict=False):

@@ -12,7 +12,7 @@ from fedspectra.tables.source import BankSource, InputOptions, TableOptions
 
 def get_declarations(options: TableOptions, table: str) -> dict[str, SourceOrder]:
     """Return the declared orders of `table` by glob."""
-    if table == "transfers" or not isinstance(options, InputOptions):
+    if table not in ("labels", "accounts") or not isinstance(options, InputOptions):
         return {}
     return options.label_sources if table == "labels" else options.account_sources
 

@@ -128,7 +128,12 @@ def _format_value(value: object) -> str | None:
     if value is None or isinstance(value, str):
         return value
     if isinstance(value, float):
-        is_exact_integer = value.is_integer() and abs(value) < _MAX_EXACT_FLOAT
-        return str(int(value)) if is_exact_integer else format_typed_number(repr(value))
-    text = msgspec.json.encode(value).decode()
+        if not value.is_integer():
+            return format_typed_number(repr(value))
+        digits = str(int(value))
+        return digits if abs(value) < _MAX_EXACT_FLOAT else format_typed_number(digits)
+    try:
+        text = msgspec.json.encode(value).decode()
+    except RecursionError:
+        text = "..."
     return text if isinstance(value, int) else NON_SCALAR_PREFIX + text

@@ -21,6 +21,7 @@ from fedspectra.tables.parts import Part
 from fedspectra.tables.read_ahead import ReadAhead
 from fedspectra.tables.source import (
     ACCOUNT_ROLES,
+    CONTROL_TOTAL_ROLES,
     EXACT_CODE_COLUMN,
     TRANSFER_ROLES,
     WRITTEN_ID_COLUMNS,
@@ -42,7 +43,9 @@ def iter_account_batches(parts: Sequence[Part], options: TableOptions) -> Iterat
 
 
 def create_table(name: str, parts: Sequence[Part], options: TableOptions) -> Table:
-    """Return the "accounts", "labels" or "transfers" table as an ingest reads it."""
+    """Return the table that is the field `name` of `BankSource`, as the client reads it."""
+    if name == "control_totals":
+        return Table(parts, CONTROL_TOTAL_ROLES, options)
     if name == "transfers":
         return Table(parts, TRANSFER_ROLES, options)
     version_columns = list_version_columns(options, name, parts)

@@ -35,6 +35,8 @@ def convert_timestamps(
         return convert_numeric_times(values, context)
     elif (datetimes := _parse_common_iso_format(values.cast(pl.String))) is not None:
         seconds = _convert_datetimes(datetimes)
+    elif context.has_records and (is_number := _find_numbers_among_dates(values)) is not None:
+        seconds = _convert_mixed_times(values, is_number, context)
     elif _has_dates(values):
         seconds = parse_text_times(values, context)
     else:
@@ -81,6 +83,21 @@ def _reject_other_calendar(
             "Gregorian calendar."
         )
         context.reject_values(values, pl.Series(is_outside & is_date), problem)
+
+
+def _find_numbers_among_dates(values: pl.Series) -> pl.Series | None:
+    """Return whether each of `values` is a number of Unix time's size, if dates are among them."""
+    is_number = (values.cast(pl.Float64, strict=False) >= MIN_CALENDAR_SECONDS).fill_null(False)
+    return is_number if is_number.any() and _has_dates(values.filter(~is_number)) else None
+
+
+def _convert_mixed_times(
+    values: pl.Series, is_number: pl.Series, context: FileContext
+) -> pl.Series:
+    """Convert the records of two writers as they would be in two parts."""
+    context.set_format(get_scale_name(values), "calendar times")
+    numbers = convert_numeric_times(values.set(~is_number, None), context)
+    return numbers.zip_with(is_number, parse_text_times(values.set(is_number, None), context))
 
 
 def _has_dates(values: pl.Series) -> bool:

@@ -12,6 +12,7 @@ from fedspectra.client.inspection import inspect_source
 from fedspectra.graph.store import GraphStore
 from fedspectra.protocol.errors import InputError
 from fedspectra.tables import BankSource, iter_transfers, list_location, parse_url
+from fedspectra.tables.control_totals import ControlTotalsReader
 from fedspectra.tables.erasures import Erasure
 from fedspectra.tables.keys import compute_node_keys
 from fedspectra.tables.listing import locate_spools
@@ -230,3 +231,47 @@ def test_accounts_gain_a_feature_once_records_have_it(bank):
         [{"account_id": k, "age": 30, "balance": k} for k in (1, 2)], "accounts"
     )
     assert (graph.features.tolist(), bank.store.read_problems()) == ([[30, 1], [30, 2]], ())
+
+
+def test_writers_of_unix_times_and_of_dates_can_share_a_part(bank):
+    times = ["2026-01-01T00:00:00", 1_767_225_601, 1_767_225_602_000, "2026-01-01 00:00:03", "soon"]
+    graph = bank.ingest_records([create_transfers([1], timestamp=each)[0] for each in times])
+    (transfers,) = graph.iter_transfers()
+    assert (transfers.timestamp - 1_767_225_600).tolist() == [0, 1, 2, 3]
+
+
+def test_ambiguous_record_costs_only_itself_until_a_later_one_decides(bank):
+    assert bank.ingest_records(create_transfers(["1,250", "2,125", 3])).transfer_count == 1
+    bank.ingest_records(create_transfers(["4,5"]))
+    assert (bank.read_amounts(), bank.store.read_problems()) == ([1.25, 2.125, 3, 4.5], ())
+
+
+@pytest.mark.parametrize(
+    "member",
+    [b'"*": 1', b'"^a.*$": "x"', b'"": [1e999]', b'"\\u0000": "\\ud800"', b'"n": ' + b"9" * 5000]
+    + [b'"n": ' + b"[" * depth + b"]" * depth for depth in (900, 960, 9999)],
+    ids=lambda member: f"{member[:12]} {len(member)}",
+)
+def test_unused_key_of_any_name_and_value_costs_no_other_record(bank, member):
+    records = [b'{"src": 1, "dst": 2, "amount": 9, %b}' % member, b'{"src": 1, "amount": "x"}']
+    bank.ingest_records([*records, {"src": 1, "dst": 2, "amount": 1}])
+    assert bank.read_amounts() == [9, 1][bank.count_skipped() - 1 :]
+
+
+def test_bad_control_total_costs_only_itself(bank):
+    period = {"period_start": "2026-01-01", "period_end": "2026-01-02"}
+    bank.cluster.send_records("totals", [period | {"row_count": count} for count in (5, -1, 6)])
+    bank.set_options(control_totals=bank.create_url("totals"))
+    totals = ControlTotalsReader().read_totals(bank.source.control_totals, bank.source)
+    assert totals["row_count"].to_list() == [5, 6]
+
+
+def test_topic_that_is_recreated_after_the_upgrade_from_0_4_is_recognized(bank):
+    bank.ingest_records(create_transfers([1, 2]), age_seconds=60)
+    (directory,) = locate_spools(bank.source)
+    with lock_spool_directory(directory) as spool:
+        spool.record.topic.last_records = {}
+        spool.commit()
+    assert bank.read_amounts() == [1, 2]
+    bank.cluster.recreate_topic("transfers")
+    assert bank.ingest_records(create_transfers([3, 4, 5])).transfer_count == 5

@@ -38,6 +38,14 @@ class TopicLog:
                 # No record will match this one once the partition has grown.
                 state.last_records.setdefault(index, LastRecord(offset - 1, 0, ""))
                 return f"partition {index} ends at offset {high}, but {offset} were read"
+        unknown = {  # Release 0.4 has stored no last records.
+            index: offset - 1
+            for index, offset in state.offsets.items()
+            if index not in state.last_records and offset and self.ranges[index][0] < offset
+        }
+        for index, record in self._fetch_records(unknown).items():
+            if record.offset == unknown[index]:
+                state.last_records[index] = record
         known = {
             index: record
             for index, record in state.last_records.items()
@@ -63,6 +71,8 @@ class TopicLog:
     def _fetch_records(self, offsets: dict[int, int]) -> dict[int, LastRecord]:
         """Return the first record from its offset on, for each partition that has one."""
         pending = {index for index, offset in offsets.items() if offset < self.ranges[index][1]}
+        if not pending:
+            return {}
         self._consumer.assign([TopicPartition(self._topic, i, offsets[i]) for i in pending])
         records, deadline = {}, time.monotonic() + self._timeout
         while pending:

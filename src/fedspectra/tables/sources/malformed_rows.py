@@ -10,6 +10,7 @@ import polars as pl
 from fedspectra.arrays import BoolArray, Int64Array
 from fedspectra.protocol.errors import InputError
 from fedspectra.tables.context import AmbiguityError, FileContext, Formats, LayoutError
+from fedspectra.tables.control_totals import convert_totals
 from fedspectra.tables.formats import SHARED_PREFIXES
 from fedspectra.tables.parts import Part
 from fedspectra.tables.table import OpenPart, Table
@@ -54,8 +55,8 @@ def check_rows(table: Table, part: Part, required_formats: Formats) -> RowCheck:
         except InputError as error:
             named = context.rejected_rows
             is_named = np.isin(indices, [] if named is None else named.to_numpy())
-            if isinstance(error, AmbiguityError) and not len(accepted) and is_named.mean() >= 0.5:
-                raise
+            if isinstance(error, AmbiguityError) and is_named.sum() == len(rows):
+                raise  # It costs no other row, and the ingest has more evidence.
             if is_named.any() and not is_named.all():
                 pending += sorted([indices[is_named], indices[~is_named]], key=len)
             elif not is_named.any() and len(indices) > 1 and bisection_count < _MAX_BISECTION_COUNT:
@@ -81,7 +82,10 @@ def _convert_rows(
     context.row_indices = pl.Series(indices)
     currencies = {n: value for n, value in required_formats.items() if n.startswith("currency")}
     context.formats = {**context.formats, **currencies}
-    opened.converter.convert_batch(rows[indices], context)
+    if "period_start" in opened.converter.roles:
+        convert_totals(rows[indices], opened.converter.roles, context)
+    else:
+        opened.converter.convert_batch(rows[indices], context)
     for name, required in required_formats.items():
         if (value := context.formats.get(name, required)) != required:
             raise InputError(

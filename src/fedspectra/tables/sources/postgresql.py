@@ -4,7 +4,6 @@ A cursor alone would lose the rows of a transaction that commits after one with 
 only finds new rows quickly. The ranges below it are compared with the spool, as multisets of rows.
 """
 
-import os
 import time
 from bisect import bisect_right
 from contextlib import AbstractContextManager
@@ -95,7 +94,8 @@ class PostgresSource:
                 return SpooledTable(self._url, self._name, self._options, spool).list_parts()
         except (psycopg.Error, OSError) as error:
             cause = str(error).strip().partition("\n")[0]
-            secrets = [self._selection.get("user", ""), os.environ.get("PGUSER", "")]
+            connection = getattr(error, "pgconn", None)  # Its user can come from a service file.
+            secrets = [connection.user.decode(errors="replace")] if connection else []
             cause = self._url.redact_text(cause, ("table", "cursor"), secrets)
             raise InputError(f"{self._name}: cannot read the table ({cause}).") from None
 

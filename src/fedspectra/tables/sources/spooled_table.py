@@ -92,7 +92,9 @@ class IdReader:
     def __init__(self, url: Url | None, options: TableOptions) -> None:
         self.options = options
         names = _list_table_names(url, options) if url else _ID_ROLES
-        self._roles = {role: bank for name in names for role, bank in _ID_ROLES[name].items()}
+        self._roles = {
+            role: bank for name in names for role, bank in _ID_ROLES.get(name, {}).items()
+        }
 
     def iter_keys(self, rows: pl.DataFrame) -> Iterator[tuple[UInt64Array, BoolArray]]:
         """Yield the keys of each column of ids, and whether each of `rows` has an id there."""
@@ -110,7 +112,9 @@ class IdReader:
 
 def _list_table_names(url: Url, options: TableOptions) -> list[str]:
     if isinstance(options, BankSource):
-        return [name for name in _ID_ROLES if url in options.list_locations(name)]
+        return [
+            name for name in (*_ID_ROLES, "control_totals") if url in options.list_locations(name)
+        ]
     return ["transfers"]
 
 
@@ -166,7 +170,7 @@ class SpooledTable:
         settings = self._encode_settings()
         parts = {p.relative_name: p for p in self._parts if not isinstance(p, DamagedPart)}
         for name, part in parts.items():
-            key = xxhash.xxh3_64_hexdigest(settings + part.revision.encode())
+            key = xxhash.xxh3_64_hexdigest(settings + _describe_content(part).encode())
             check = record.checks.get(name)
             if not check or check.key != key or check.retry_after not in (None, record.part_count):
                 check = replace(self._check_part(part, {}), key=key)
@@ -235,6 +239,11 @@ class SpooledTable:
             f"partition {partition} offset {offset}" for partition, offset in latest
         )
         return f"{error} The latest are at {offsets}"
+
+
+def _describe_content(part: Part) -> str:
+    """Return the revision of a spooled `part` without the inode's time, which a copy changes."""
+    return part.revision.rpartition(":")[0]
 
 
 def _create_projection(check: PartCheck) -> Projection | None:
