@@ -1,6 +1,6 @@
 # Reading records: types, one schema, and bad rows
 
-The testers of 0.4 found 25 ways in which JSON files, Kafka and PostgreSQL lost or misread rows. They had three causes: every value became
+The testers of 0.4 found many ways in which JSON files, Kafka and PostgreSQL lost or misread rows. They had three causes: every value became
 text, one part's keys were its schema, and a spool's rows were checked by a weaker copy of the reader. Only the chosen options were built,
 except where numbers are given.
 
@@ -45,7 +45,8 @@ partition. A mirror with other offsets has the same records, so the topic is rea
 
 ## Cost
 
-Three runs after a warm-up, alternating with 0.4, on 4 cores of a machine at a load of 30 to 50. The ranges include all runs.
+On 4 cores of a machine at a load of 30 to 50. The ranges include all runs: three after a warm-up, for 0.4 and then for the new code, and
+that twice for JSON and `build_graph`.
 
 | Case | 0.4 | Now |
 |---|---|---|
@@ -62,6 +63,7 @@ Three runs after a warm-up, alternating with 0.4, on 4 cores of a machine at a l
 |---|---|
 | PostgreSQL's TRUNCATE is invisible to an earlier snapshot, and LOCK takes none, also through a view | Tests against a real server |
 | librdkafka needs a `group.id`, but fetches assigned partitions without a right on the group | A test against its mock cluster |
-| A Delta checkpoint keeps recent tombstones, and not the operation that added a file | Tests with the `deltalake` package |
+| Its end offset is the last stable one under `read_committed` | librdkafka's pull request 3428 |
+| A Delta checkpoint keeps tombstones for 7 days by default, and not the operation that added a file | delta-kernel's source, and tests with the `deltalake` package |
 | PyIceberg's catalogs set no timeout | Its source |
 | Aborted Kafka transactions, added partitions, SASL, a promoted PostgreSQL replica | Not tested |
