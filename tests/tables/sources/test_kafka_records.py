@@ -275,3 +275,10 @@ def test_topic_that_is_recreated_after_the_upgrade_from_0_4_is_recognized(bank):
     assert bank.read_amounts() == [1, 2]
     bank.cluster.recreate_topic("transfers")
     assert bank.ingest_records(create_transfers([3, 4, 5])).transfer_count == 5
+
+
+@pytest.mark.xfail(reason="an omitted key is empty", raises=AssertionError, strict=True)
+def test_renamed_key_is_reported(bank):
+    bank.ingest_records([{"src": 1, "dst": 2, "amount": 5}] * 20)
+    bank.ingest_records([{"src": 1, "dst": 2, "value": 5}] * 20)
+    assert bank.store.read_problems() or bank.count_skipped()
