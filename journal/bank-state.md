@@ -57,3 +57,14 @@ which writers wait only for the last lines.
 Checking the wall clock against the latest version only at expiry leaves the stamps wrong: examples captured under a clock that was behind would expire
 at its correction. So stamps and expiry both use `RetentionClock`. I first stamped all examples of a snapshot with its `recorded_at`, which made a
 second capture after a restart indistinguishable from the first.
+
+## What a review of these fixes found
+
+A model that read the change showed seven faults, with scripts. All have tests in `tests/client/state/`.
+
+- The upgrade applied old erasures to a reused id's later examples: 8,000 became 6,437. A store of 0.4 now loses only those of snapshots before each erasure.
+- I compared row orders by their number of ingests, and gave a joined spool the backup's id. Both took one store for the continuation of another. Each has a random id now, and a restored spool a new one.
+- A backup of 0.4 has no inventory, and counted as empty. It is kept once.
+- A repair deleted the graph store, which had the only copy of a held table. It stays now.
+- Expiry also waited for the wall clock, so a clock that was ahead at the first start extended the retention for good.
+- An erasure's correction was bounded by delivery times from the same wrong clock. Only the replicas' time bounds it now.

@@ -11,6 +11,6 @@ and every later pin. 25,000 ids in one command took all erasures off the replica
 **Fix.** It is recorded first. `client/erasures.py` applies it to each store separately, until all have it. Each capture and each batch of a topic leaves out what was
 delivered before it. One that exceeds the replicas' limit is skipped there, and reported. See [the design](../bank-state.md).
 
-**Cost.** The first ingest waits up to 3 s for the replicas. An upgraded bank applies its recorded erasures again, which also deletes the examples of a reused id once.
+**Cost.** The first ingest waits up to 3 s for the replicas. A client that learns of an erasure late also deletes the examples of a new customer with that id, once.
 
 **Test.** `tests/client/state/test_erasures.py`, whose last test mixes erasures with backups, restores, lost state and clock steps.

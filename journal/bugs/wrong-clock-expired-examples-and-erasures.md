@@ -8,6 +8,6 @@
 
 **Fix.** Examples are stamped and aged by `RetentionClock`: observed time, or time on which the wall clock and the latest signed version agree. Erasures expire by the latter.
 
-**Cost.** Downtime counts only once a later version has arrived. A store that was created under a clock that was ahead keeps its examples longer by that much.
+**Cost.** Downtime counts only once a later version has arrived. A store that was created under a clock that was ahead counts no downtime until the real time has caught up.
 
 **Test.** `tests/client/state/test_clock_steps.py`.

@@ -45,6 +45,7 @@ def erase_accounts(
             delivered_at = max(snapshot.delivery_times.values(), default=0.0) if snapshot else 0.0
             LooseKeyResolver(store).mark_keys_as_loose(snapshot)
         with suppress(FedspectraError, OSError):
+            store.apply_erasures()  # A store of release 0.4 records those that it has seen.
             stored = store.load_examples() or stored
         record_erasure(directory, keys, loose_keys, delivered_at)
         result = apply_erasures(client_config)

@@ -61,9 +61,9 @@ def record_erasure(
     Even if the wall clock is behind, it follows all that the bank has: its latest version, its
     spooled records, and the transfers that were last `delivered_at`.
     """
-    times = read_version_time(state_directory), read_latest_record_time(state_directory / "spool")
-    earliest_at = max(delivered_at, *(each or 0.0 for each in times))
-    erased_at = max(time.time(), earliest_at)
+    earliest_at = read_version_time(state_directory) or 0.0
+    spooled_at = read_latest_record_time(state_directory / "spool")
+    erased_at = max(time.time(), earliest_at, spooled_at, delivered_at)
     if erased_at - earliest_at <= MAX_CLOCK_SKEW:
         earliest_at = 0.0
     erasure = compact_erasure(Erasure(erased_at, keys.tobytes(), loose_keys.tobytes(), earliest_at))

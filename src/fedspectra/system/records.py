@@ -5,6 +5,7 @@ NAME and NAME.copy, so that damage to one file costs nothing.
 """
 
 import logging
+import secrets
 from collections.abc import Callable
 from pathlib import Path
 from typing import TypeVar
@@ -18,12 +19,23 @@ logger = logging.getLogger(__name__)
 
 T = TypeVar("T")
 
+_UPGRADE_PREFIX = "upgraded-"
 _PREFIX = b'{"checksum":"%s",'
 _PREFIX_LENGTH = len(_PREFIX % xxhash.xxh3_64_hexdigest(b"").encode())
 
 
 class DamagedRecordError(ValueError):
     """A record has files, and none of them is valid."""
+
+
+def create_store_id(*, is_upgrade: bool = False) -> str:
+    """Return the random id of a new store, or of one that release 0.4 wrote without an id."""
+    return _UPGRADE_PREFIX * is_upgrade + secrets.token_hex(8)
+
+
+def is_same_store(store_id: str, earlier_id: str) -> bool:
+    """Return whether the store `store_id` can have had `earlier_id`, which may be empty."""
+    return store_id == earlier_id or (not earlier_id and store_id.startswith(_UPGRADE_PREFIX))
 
 
 def list_record_paths(path: Path) -> tuple[Path, Path]:

@@ -28,7 +28,7 @@ class Erasure(msgspec.Struct, frozen=True, order=True, array_like=True, omit_def
     loose_keys: bytes
     """Further keys, which those ids have under loose matching."""
     earliest_at: float = 0.0
-    """If `erased_at` is long after all that the bank had by then, the time of that."""
+    """If `erased_at` is long after the time of the bank's latest version, that time."""
     corrected_at: float = 0.0
     """If `erased_at` has proved to be in the future, the time at which it did."""
 

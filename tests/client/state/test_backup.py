@@ -1,5 +1,6 @@
 import os
 import shutil
+import zipfile
 
 import pytest
 from msgspec.structs import replace
@@ -50,12 +51,8 @@ def test_restore_keeps_a_newer_spool_and_row_order(machine, backup_path):
 @pytest.mark.parametrize("first_offset", [ACCOUNT_COUNT, 4 * ACCOUNT_COUNT])
 def test_restore_joins_the_backup_with_a_spool_that_began_again(machine, backup_path, first_offset):
     ingest_week(machine)
-    rows, (directory,) = machine.read_spooled_rows(), machine.state.glob("spool/*")
-    shutil.rmtree(machine.state)
-    directory.mkdir(parents=True)
-    spool = Spool(directory)
-    spool.record.topic.offsets = {0: first_offset}  # The topic has deleted the earlier records.
-    spool.commit()
+    rows = machine.read_spooled_rows()
+    restart_spool(machine, first_offset)
     assert machine.ingest().current.graph.transfer_count == len(rows) - first_offset
     machine.run_command("restore-bank", backup_path, "--replace")
     assert machine.ingest().current.graph.transfer_count == len(rows)
@@ -100,3 +97,49 @@ def test_restored_files_are_private(machine, backup_path):
     paths = [path for path in machine.state.rglob("*") if not path.name.endswith("lock")]
     assert machine.load_examples().count_examples()
     assert not [path for path in paths if path.stat().st_mode & 0o077]
+
+
+def restart_spool(machine, first_offset):
+    """Lose the state, while the topic deletes its records before `first_offset`."""
+    (directory,) = machine.state.glob("spool/*")
+    shutil.rmtree(machine.state)
+    directory.mkdir(parents=True)
+    spool = Spool(directory)
+    spool.record.topic.offsets = {0: first_offset}
+    spool.commit()
+
+
+def test_later_backup_adds_its_rows_after_an_earlier_one(machine, backup_path):
+    ingest_week(machine)
+    machine.run_command("backup-bank", later_path := machine.directory / "later.zip")
+    ingest_week(machine)
+    rows = machine.read_spooled_rows()
+    restart_spool(machine, 6 * ACCOUNT_COUNT)
+    machine.ingest()
+    for path in (backup_path, later_path):
+        machine.run_command("restore-bank", path, "--replace")
+    assert machine.read_spooled_rows() == rows
+
+
+def test_replace_takes_the_row_order_in_place_of_one_that_began_again(machine, backup_path):
+    order = (path := machine.state / "row-order/labels.json").read_text()
+    shutil.rmtree(machine.state)
+    for _ in range(3):
+        ingest_week(machine)
+    machine.run_command("restore-bank", backup_path, "--replace")
+    assert path.read_text() == order
+
+
+def test_repair_keeps_the_graph_store(machine, backup_path):
+    paths = {*machine.state.glob("graphs/snapshots/*")}
+    min(machine.state.glob("examples/[0-9a-f]*")).unlink()
+    machine.run_command("restore-bank", backup_path)
+    assert paths == {*machine.state.glob("graphs/snapshots/*")} != set()
+
+
+def test_backup_of_release_0_4_is_kept(machine):
+    with zipfile.ZipFile(path := machine.directory / "backup.zip", "w") as archive:
+        archive.writestr("bank-backup-1", "bank")
+    for _ in range(2):
+        machine.run_command("backup-bank", path)
+    assert len([*machine.directory.glob("backup-before-*.zip")]) == 1

@@ -4,6 +4,7 @@ import time
 import pytest
 
 from fedspectra.client.standby.directives import load_directives
+from tests.support.client.examples import create_version
 from tests.support.client.state_bank import ACCOUNT_COUNT, Machine
 from tests.support.learning.examples.streams import list_examples
 
@@ -58,3 +59,19 @@ def test_erasure_holds_although_all_clocks_were_behind(machine, monkeypatch):
     shutil.rmtree(machine.state / "spool")
     machine.ingest()
     assert not machine.list_stores_with(50)
+
+
+def test_examples_of_a_clock_that_was_ahead_expire_by_observed_time(bank, monkeypatch):
+    machine, read_monotonic = Machine(bank), time.monotonic
+    step_clock(monkeypatch, STEP_SECONDS)
+    graphs = machine.ingest()
+    step_clock(monkeypatch, 0)
+    bank.deliver_week(range(ACCOUNT_COUNT), fraud_ids=[1])
+    graphs.ingest_snapshot(machine.config.source, create_version())
+    earlier = list_examples(machine.load_examples())
+    monkeypatch.setattr(time, "monotonic", lambda: read_monotonic() + 366 * 86_400)
+    bank.deliver_week(range(ACCOUNT_COUNT), fraud_ids=[2])
+    graphs.ingest_snapshot(machine.config.source, create_version())
+    assert (
+        list_examples(machine.load_examples())["captured_at"].min() > earlier["captured_at"].max()
+    )

@@ -4,9 +4,12 @@ import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import msgspec
+import numpy as np
 import polars as pl
 import pytest
 
+from fedspectra.client.erasures import apply_erasures
 from fedspectra.client.serving.reply_log import append_line, erase_logged_accounts
 from fedspectra.client.standby.directives import load_directives
 from fedspectra.protocol.errors import StorageError
@@ -105,6 +108,25 @@ def test_rows_after_an_erasure_are_a_new_customers_on_every_machine(machine):
     machine.ingest()
     assert machine.read_spooled_rows() == expected_rows
     assert machine.list_stores_with(50) == {"examples", "spool", "log"}
+
+
+@pytest.mark.parametrize("is_new_customer", [False, True])
+def test_upgrade_erases_only_what_release_0_4_captured_from_earlier_snapshots(
+    machine, is_new_customer
+):
+    erased_at = time.time() + (-3600 if is_new_customer else 3600)
+    erasure = Erasure(erased_at, compute_node_keys(pl.Series([1] * 4)).tobytes(), b"")
+    (machine.state / "directives.json").write_bytes(msgspec.json.encode({"erasures": [erasure]}))
+    (machine.state / "examples/index-copy.npz").unlink()
+    index = dict(np.load(path := machine.state / "examples/index.npz"))
+    header = json.loads(index["header"].tobytes())
+    del header["store_id"], header["erasure_ids"], header["damaged_files"]
+    header = np.frombuffer(json.dumps(header).encode(), np.uint8)
+    np.savez(path, **index | {"header": header, "format_version": 3})
+    labels = machine.load_examples().log.entries
+    assert (apply_erasures(machine.config).example_count == 0) == is_new_customer
+    assert ("examples" in machine.list_stores_with(1)) == is_new_customer
+    assert len(machine.load_examples().log.entries) == len(labels) - (not is_new_customer)
 
 
 def test_erasure_reaches_the_spool_of_an_earlier_url(machine):

@@ -112,11 +112,14 @@ def _protect_earlier_backup(path: Path, inventory: Inventory, directory: Path) -
             f"{directory / lost_names[0]} is damaged or missing, so {path}, which has it, is not "
             "replaced. Run `fedspectra restore-bank` with it, or back up to another file."
         )
-    if store_names := inventory.list_missing_stores(earlier):
+    store_names = inventory.list_missing_stores(earlier)
+    if _FORMAT_NAME in names and _INVENTORY_NAME not in names:
+        store_names = [""]  # It is of release 0.4, which could lose data unnoticed.
+    if store_names:
         kept_path = path.with_stem(f"{path.stem}-before-{datetime.now(UTC):%Y%m%dT%H%M%S%f}")
         path.rename(kept_path)
         logger.warning(
-            "The earlier backup is kept as %s, because it has data that %s lacks.",
+            "The earlier backup is kept as %s, because it may have data that %s lacks.",
             kept_path,
             directory / store_names[0],
         )

@@ -7,6 +7,7 @@ import msgspec
 
 from fedspectra.client.examples import open_example_store
 from fedspectra.graph.order.files import HistoryFiles
+from fedspectra.system.records import is_same_store
 from fedspectra.tables.sources.spool import Spool
 
 Kind = Literal["irreplaceable", "derived", "disposable"]
@@ -53,7 +54,7 @@ class Position(msgspec.Struct, frozen=True, array_like=True):
 
     def includes(self, other: "Position") -> bool:
         """Return whether this store is `other`, or has continued from it."""
-        return self.store_id == other.store_id and self.progress >= other.progress
+        return is_same_store(self.store_id, other.store_id) and self.progress >= other.progress
 
 
 class Inventory(msgspec.Struct):
@@ -76,8 +77,11 @@ class Inventory(msgspec.Struct):
 
     def add_row_order(self, state_directory: Path) -> None:
         for table in ORDERED_TABLES:
-            if HistoryFiles(state_directory / "row-order", table).is_damaged:
-                self.damaged_names.append(f"row-order/{table}.json")
+            files, name = HistoryFiles(state_directory / "row-order", table), f"row-order/{table}"
+            if files.is_damaged:
+                self.damaged_names.append(f"{name}.json")
+            elif files.manifest.arrival:
+                self.positions[name] = Position(files.manifest.store_id, files.manifest.arrival)
 
     def add_spool(self, spool: Spool) -> None:
         """Add `spool`, unless it is that of a database, which can be read again."""

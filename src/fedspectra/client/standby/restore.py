@@ -17,6 +17,7 @@ from fedspectra.client.standby.inventory import (
     take_inventory,
 )
 from fedspectra.graph.ingest.part_order import merge_part_orders
+from fedspectra.graph.ingest.problems import read_problems
 from fedspectra.graph.order.files import HistoryFiles
 from fedspectra.protocol.configuration import CONFIGURATION_FILE
 from fedspectra.protocol.errors import ConfigurationError, StorageError
@@ -55,9 +56,17 @@ def restore_bank_backup(config: ClientConfig, path: Path, *, replaces_examples: 
             pin = directives.update_directives(directory, lambda _: saved_directives).pin
             if pin != present_pin:
                 (directory / "gate" / _PINNED_NAME).unlink(missing_ok=True)
-            _delete_derived_entries(directory, present, staging)
+            keeps_graph = _must_keep_graph(directory, present, staging, replaces_examples)
+            for entry, kind in STATE_ENTRIES.items():
+                is_kept = keeps_graph and entry in ("scores.json", "graphs")
+                if kind == "derived" and not is_kept and (directory / entry).exists():
+                    (directory / entry).rename(staging / f"replaced-{entry}")
+            sync_directory(directory)
             _restore_examples(directory, present, staging, saved, replaces_examples)
-            _restore_row_order(directory / "row-order", staging / "row-order")
+            if not keeps_graph:  # Otherwise a lost history starts again from the latest snapshot.
+                _restore_row_order(
+                    directory / "row-order", present, staging, saved, replaces_examples
+                )
             _restore_gate(directory / "gate", staging / "gate", pin == saved_directives.pin)
             if (staging / CONFIGURATION_FILE).exists():
                 store = ConfigurationStore(config.kit_directory, directory)
@@ -90,6 +99,11 @@ def _check_restore(
                 "spooled and the examples that were captured since the backup."
             )
     missing_names = present.list_missing_stores(saved)
+    missing_names = [
+        name
+        for name in missing_names
+        if not name.startswith("row-order/") or name not in present.positions
+    ]
     is_repair = (present.damaged_names or missing_names) and "examples" not in missing_names
     has_lost_index = any(name.startswith("examples/index") for name in present.damaged_names)
     has_segments = any(directory.glob("examples/[0-9a-f]*.npz"))
@@ -99,17 +113,16 @@ def _check_restore(
         )
 
 
-def _delete_derived_entries(directory: Path, present: Inventory, staging: Path) -> None:
-    """Delete what is derived, unless the graph store has the last copy of a spooled part."""
+def _must_keep_graph(directory: Path, present: Inventory, staging: Path, is_replaced: bool) -> bool:
+    """Return whether the graph store stays. It can have the last copy of a table or of a part."""
+    if not (directory / "scores.json").exists() or not any(directory.glob("graphs/snapshots/*")):
+        return False
     has_lost_part = any(
         name.startswith("spool/") and not (staging / name).exists()
         for name in present.damaged_names
     )
-    for name, kind in STATE_ENTRIES.items():
-        is_kept = has_lost_part and name in ("scores.json", "graphs")
-        if kind == "derived" and not is_kept and (directory / name).exists():
-            (directory / name).rename(staging / f"replaced-{name}")
-    sync_directory(directory)
+    problems = read_problems(directory / "graphs" / "problems.json")
+    return not is_replaced or has_lost_part or any(each.path is None for each in problems)
 
 
 def _restore_examples(
@@ -128,16 +141,20 @@ def _restore_examples(
         (staging / "examples").rename(directory / "examples")
 
 
-def _restore_row_order(directory: Path, saved_directory: Path) -> None:
-    """Take each table's history from the backup if that has seen more ingests."""
+def _restore_row_order(
+    directory: Path, present: Inventory, staging: Path, saved: Inventory, is_replaced: bool
+) -> None:
+    """Take from the backup each history that is lost or, if `is_replaced`, not continued."""
     create_directory(directory, 0o700)
+    saved_directory, missing_names = staging / directory.name, present.list_missing_stores(saved)
     for table in ORDERED_TABLES:
-        present, saved = HistoryFiles(directory, table), HistoryFiles(saved_directory, table)
-        if saved.manifest.arrival > present.manifest.arrival:
-            names = [*(each.name for each in saved.manifest.list_files()), f"{table}.json"]
-            for name in names:
-                (saved_directory / name).replace(directory / name)
-            present.delete_files(keep=names)
+        name = f"{directory.name}/{table}"
+        if name in missing_names and (is_replaced or name not in present.positions):
+            files = HistoryFiles(saved_directory, table).manifest.list_files()
+            names = [*(each.name for each in files), f"{table}.json"]
+            for each in names:
+                (saved_directory / each).replace(directory / each)
+            HistoryFiles(directory, table).delete_files(keep=names)
     merge_part_orders(directory, saved_directory)
 
 

@@ -29,6 +29,7 @@ from fedspectra.system.files import (
     replace_atomically,
     write_atomically,
 )
+from fedspectra.system.records import create_store_id
 
 logger = logging.getLogger(__name__)
 
@@ -74,6 +75,8 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
     has_repeated_delivery: bool = False
     expires_at: int | None = None
     """The Unix time at which an id that no part has must be forgotten."""
+    store_id: str = ""
+    """Random. A history that was lost and started again has another."""
 
     def list_files(self) -> list[FrameFile]:
         return [*self.segments, *filter(None, [self.conflicts])]
@@ -123,12 +126,16 @@ class HistoryFiles:
     ) -> None:
         """Commit `manifest`, with all `conflicts` and with `entries` after its segments."""
         create_directory(self.directory, 0o700)
+        store_id = self.manifest.store_id or create_store_id(is_upgrade=self.manifest.arrival > 0)
         segments = [*manifest.segments]
         while segments and segments[-1].row_count < _MIN_SEGMENT_RATIO * len(entries):
             entries = _merge_segments([pl.DataFrame(self._tables[segments.pop().name]), entries])
         segments += filter(None, [self._write_frame(entries.sort("key"))])
         manifest = msgspec.structs.replace(
-            manifest, segments=tuple(segments), conflicts=self._write_frame(conflicts)
+            manifest,
+            store_id=store_id,
+            segments=tuple(segments),
+            conflicts=self._write_frame(conflicts),
         )
         content = msgspec.json.encode(manifest)
         envelope = _Envelope(FORMAT_VERSION, compute_digest(content), msgspec.Raw(content))

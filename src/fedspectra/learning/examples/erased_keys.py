@@ -1,5 +1,6 @@
 """Tells an erased customer in a snapshot from a new one with the same id."""
 
+import time
 from collections.abc import Sequence
 
 import numpy as np
@@ -30,10 +31,11 @@ def list_erased_keys(graph: Graph, erasures: Sequence[Erasure]) -> UInt64Array:
 
 
 def _get_delivery_time(graph: Graph, index: int) -> float:
-    """Return when the part at `index` was delivered, or 0 if it has been rewritten since.
+    """Return when the part at `index` was delivered, or 0 if that is doubtful.
 
-    A spool's part can be written after an erasure, and before the client has learned of that.
+    A time in the future is. So is that of a part that has been rewritten since, because a spool can
+    get old rows after an erasure, and before the client has learned of that.
     """
     name = graph.transfer_parts[index].name
     delivered_at = graph.delivery_times.get(name, 0.0)
-    return delivered_at if stat_part(name).read_write_time() <= delivered_at else 0.0
+    return delivered_at if stat_part(name).read_write_time() <= delivered_at <= time.time() else 0.0

@@ -52,7 +52,7 @@ class Header(Message, frozen=True):
     """Each model but `model` that has segments, with their names."""
     store_id: str = ""
     """Random. A store that was lost and refilled has another."""
-    erasure_ids: frozenset[str] = frozenset()
+    erasure_ids: frozenset[str] | None = None
     """Of the erasures that the segments and the label log have seen."""
     damaged_files: dict[str, DamagedFile] = {}
 

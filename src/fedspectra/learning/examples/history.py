@@ -122,11 +122,12 @@ class Examples:
     """The exact and the loose key of each account that is stored under its loose key."""
 
     def erase_accounts(
-        self, keys: UInt64Array, loose_keys: UInt64Array | None = None
+        self, keys: UInt64Array, loose_keys: UInt64Array | None = None, until: float = np.inf
     ) -> "Examples":
         """Return the examples without the labels of `keys` and any example that shows them.
 
         `loose_keys` are the same ids' keys in the snapshots with loose id matching, if any.
+        Examples whose `source_time` is after `until` stay, with their labels.
         """
         entries, loose_at = self.log.entries, self.origin.loose_at if self.origin else None
         if loose_keys is None or loose_at is None:
@@ -135,7 +136,13 @@ class Examples:
         for each in self.segments:
             is_erased, is_loose_erased = map(each.find_dependent_examples, (keys, loose_keys))
             is_loose = each.examples["source_time"] <= loose_at
-            segments.append(each.remove_examples(is_erased | (is_loose & is_loose_erased)))
+            is_erased = (is_erased | is_loose & is_loose_erased) & (
+                each.examples["source_time"] <= until
+            )
+            segments.append(each.remove_examples(is_erased))
+        if until < np.inf:
+            shown = Examples(segments=tuple(segments))
+            keys, loose_keys = (each[~shown.find_stored_keys(each)] for each in (keys, loose_keys))
         is_erased = np.isin(entries["key"], loose_keys)
         if self.origin and loose_at < self.origin.recorded_at:
             # In an exact snapshot, a listed label with a loose key is that of another account.
@@ -261,7 +268,7 @@ def advance_examples(
                 is_case = (late["time"] > cutoff) & (late["time"] <= cutoff + log.label_delay)
                 segments.append(source.capture_segment(cutoff, late["key"][is_case], size))
 
-    expiry_time = min(now, time.time()) - settings.retention_days * DAY_SECONDS
+    expiry_time = now - settings.retention_days * DAY_SECONDS
     segments = _report_deletions(
         segments,
         [each.remove_examples(each.examples["captured_at"] < expiry_time) for each in segments],

@@ -31,6 +31,7 @@ from fedspectra.learning.examples.segment import Segment, convert_records
 from fedspectra.learning.label_log import ENTRY_DTYPE, LabelLog
 from fedspectra.protocol.model import ModelSpec
 from fedspectra.system.files import create_directory, read_file_revision, sync_directory
+from fedspectra.system.records import create_store_id
 from fedspectra.tables.erasures import Erasure, join_erased_keys
 
 logger = logging.getLogger(__name__)
@@ -41,8 +42,8 @@ class StoreContent:
     """What a directory has. It is new if it has neither `examples` nor `damaged_files`."""
 
     examples: Examples | None = None
-    store_id: str = field(default_factory=lambda: secrets.token_hex(8))
-    erasure_ids: frozenset[str] = frozenset()
+    store_id: str = field(default_factory=create_store_id)
+    erasure_ids: frozenset[str] | None = None
     damaged_files: dict[str, DamagedFile] = field(default_factory=dict)
     """By name. The files can also be missing."""
 
@@ -86,8 +87,8 @@ class ExampleStore:
             create_directory(self.directory, 0o700)
         with self._lock_directory(fcntl.LOCK_EX):
             content = self._read_content()
-            if content.examples is None:
-                content.erasure_ids = frozenset(each.erasure_id for each in self.load_erasures())
+            if content.erasure_ids is None:
+                content = self._erase_pending(content)
             examples = update(content.examples)
             if content.examples and any(each.model for each in content.damaged_files.values()):
                 examples = _keep_labels(content.examples, examples)
@@ -106,19 +107,42 @@ class ExampleStore:
             return 0
         with self._lock_directory(fcntl.LOCK_EX):
             content = self._read_content()
-            erasures = {each.erasure_id: each for each in self.load_erasures()}
-            pending = [erasures[name] for name in erasures.keys() - content.erasure_ids]
-            if content.examples is None or not pending:
+            updated = self._erase_pending(content)
+            if not (content.examples and updated.examples) or updated is content:
                 return 0
-            remaining = content.examples.erase_accounts(*join_erased_keys(pending))
-            self._write_content(replace(content, erasure_ids=frozenset(erasures)), remaining)
-            return content.examples.count_examples() - remaining.count_examples()
+            self._write_content(updated, updated.examples)
+            return content.examples.count_examples() - updated.examples.count_examples()
 
     def get_path(self, name: str) -> Path:
         """Return the file of the segment or the index `name`."""
         return self.directory / f"{name}.npz"
 
+    def _erase_pending(self, content: StoreContent) -> StoreContent:
+        """Return `content` after the erasures that it has not seen."""
+        erasures, examples = (
+            {each.erasure_id: each for each in self.load_erasures()},
+            content.examples,
+        )
+        if content.erasure_ids is not None:
+            if not (pending := [erasures[name] for name in erasures.keys() - content.erasure_ids]):
+                return content
+            examples = examples and examples.erase_accounts(*join_erased_keys(pending))
+        elif examples:
+            # Release 0.4 applied each once, but then captured from earlier snapshots.
+            keys = np.concatenate(join_erased_keys(erasures.values()))
+            stored_keys, stored_count = (
+                keys[examples.find_stored_keys(keys)],
+                examples.count_examples(),
+            )
+            for each in erasures.values():
+                if np.isin(stored_keys, np.concatenate(own_keys := join_erased_keys([each]))).any():
+                    examples = examples.erase_accounts(*own_keys, until=each.cutoff)
+            if count := stored_count - examples.count_examples():
+                logger.info("Deleting %d training examples that show erased accounts", count)
+        return replace(content, examples=examples, erasure_ids=frozenset(erasures))
+
     def _write_content(self, content: StoreContent, examples: Examples) -> None:
+        content = replace(content, store_id=content.store_id or create_store_id(is_upgrade=True))
         damaged_files = dict(content.damaged_files)
         for name in damaged_files.keys() & INDEX_NAMES:
             kept_name = f"{name}-damaged-{secrets.token_hex(4)}"

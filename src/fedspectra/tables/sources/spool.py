@@ -2,7 +2,6 @@
 
 import atexit
 import fcntl
-import secrets
 import tempfile
 from collections.abc import Iterator
 from contextlib import AbstractContextManager, contextmanager, suppress
@@ -17,6 +16,7 @@ import xxhash
 from fedspectra.system.files import create_directory
 from fedspectra.system.records import (
     DamagedRecordError,
+    create_store_id,
     list_record_paths,
     read_record,
     write_record,
@@ -126,7 +126,7 @@ class Spool:
     """
 
     def __init__(self, directory: Path) -> None:
-        self.directory, self.record = directory, SpoolRecord(spool_id=secrets.token_hex(8))
+        self.directory, self.record = directory, SpoolRecord(spool_id=create_store_id())
         self.record_error: str | None = None
         self._record_path = directory / _RECORD_NAME
         try:
@@ -152,7 +152,7 @@ class Spool:
     def clear_parts(self, schema: str = "") -> None:
         """Forget all parts and the source's position. `commit` deletes the files."""
         self.record = SpoolRecord(
-            spool_id=secrets.token_hex(8),
+            spool_id=create_store_id(),
             identity=self.record.identity,
             schema=schema,
             part_count=self.record.part_count,
@@ -191,7 +191,7 @@ class Spool:
     def commit(self) -> None:
         """Store `record` durably, and delete the files that it lacks."""
         assert self.record_error is None, "only a valid record may replace parts"
-        self.record.spool_id = self.record.spool_id or secrets.token_hex(8)
+        self.record.spool_id = self.record.spool_id or create_store_id(is_upgrade=True)
         write_record(self._record_path, self.record)
         self._has_record = True
         kept_names = {*self.record.parts, _LOCK_NAME}

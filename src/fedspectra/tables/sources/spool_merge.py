@@ -5,6 +5,7 @@ import os
 
 import polars as pl
 
+from fedspectra.system.records import create_store_id
 from fedspectra.tables.sources.spool import POSITION_COLUMNS, Spool, SpooledPart
 
 
@@ -19,6 +20,7 @@ def merge_spools(present: Spool, saved: Spool) -> None:
         for name in saved.record.parts.keys() - saved.list_damaged_names():
             (saved.directory / name).replace(present.directory / name)
         present.record, present.record_error = saved.record, None
+        present.record.spool_id = create_store_id()  # Its next parts differ from the original's.
         present.commit()
         return
     if not saved.record.topic.offsets:  # The rows of a database are read again.
@@ -28,7 +30,7 @@ def merge_spools(present: Spool, saved: Spool) -> None:
     for name in intact_names.intersection(present.list_damaged_names()):
         if parts[name] == saved_parts[name]:
             present.write_part(name, saved.read_part(name))
-    # Two clients that were restored from one backup have the same id, but other parts.
+    # A copy of a disk has the same id, but other parts.
     is_continued = all(parts.get(name, part) == part for name, part in saved_parts.items())
     is_continued &= present.record.spool_id == saved.record.spool_id != ""
     if not is_continued or saved.record.part_count > present.record.part_count:
@@ -69,7 +71,7 @@ def _add_missing_rows(present: Spool, saved: Spool, saved_names: list[str]) -> N
         if (present.directory / name).exists():
             os.link(present.directory / name, present.directory / new_name)
         record.parts[new_name] = part
-    record.spool_id = saved.record.spool_id
+    record.spool_id = create_store_id()
 
 
 def _list_rows(spool: Spool, names: list[str], *, has_positions: bool) -> pl.DataFrame:
