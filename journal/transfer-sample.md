@@ -40,3 +40,16 @@ both before and after; quality with shuffled files was not measured.
   node's rows, so scans of 512 rows or more are cached per graph version.
 
 Not built: keeping the largest amounts. A thousand small transfers still dilute a short history, as they did in 0.3.
+
+## Still open: the order of the rows changes scores
+
+`serving/reordered_rows_change_scores`, found by a model testing release 0.4. The sample is one of positions, so a rewrite in another order resamples every account with over 32 transfers in a direction.
+No option is built yet.
+
+| Option | Obstacle |
+|---|---|
+| Store a rewritten part in its earlier order | Scores would differ from a first ingest's and the standby's, and `part_row` would be wrong |
+| Take positions in time order | It keeps the sample of ordered files. But ties need a second key, and one late row makes a hub sort all of its rows in each snapshot |
+| The newest 8, and the 24 lowest hashes of time, amount and partner | It also stops an expiry from resampling. It reads every row of a node: 1.54 times the sampled rows for a part of the live-score benchmark at 600,000 accounts, and far more with real hubs. So each segment must store its hubs' lowest hashes, with a scan where an overlay or an expiry hides them |
+
+The last is the one to try. It changes `select_positions`, `sample_nodes` and the cutoff's sample, and needs the table above measured again.

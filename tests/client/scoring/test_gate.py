@@ -14,6 +14,7 @@ from fedspectra.client.scoring.gate_files import SelectionError
 from fedspectra.client.scoring.scorer import AccountScorer
 from fedspectra.client.standby.directives import record_pin
 from fedspectra.graph.build import build_graph
+from fedspectra.learning import create_initial_parameters
 from fedspectra.learning.assessment import Assessment, Verdict, judge_candidate
 from fedspectra.protocol.errors import ConfigurationError
 from fedspectra.protocol.model import TrainingSpec
@@ -136,6 +137,16 @@ def test_pin_overrides_the_gate_and_becomes_its_reference(select_version, tmp_pa
     assert VersionGate(tmp_path).unpin_version() == 61
     assert select_version(63, 0).model_version.version == 63
     assert VersionGate(tmp_path).unpin_version() is None
+
+
+def test_new_network_that_release_0_4_has_saved_waits_too(select_version, tmp_path, graph):
+    select_version(40)
+    model = structs.replace(MODEL, hidden_size=8)
+    saved = ModelVersion(42, Policy(model=model), create_initial_parameters(model, 0), None)
+
+    selection = VersionGate(tmp_path).select_version(graph, None, saved)
+
+    assert (selection.model_version.version, selection.hold_message) == (40, None)
 
 
 def test_damaged_pin_lets_no_other_version_score_until_it_is_downloaded(

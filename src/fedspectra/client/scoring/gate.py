@@ -107,25 +107,12 @@ class VersionGate:
 
         Raise `SelectionError` if the bank has no copy of a version that may score.
         """
-        files = self._files
-        with files.lock_files(is_shared=True):
-            if (pinned_number := files.read_pin().version) is not None:
-                if pinned := files.find_version(pinned_number):
-                    return Selection(pinned, is_pinned=True)
-                raise SelectionError(_describe_missing_copy(f"the pinned version {pinned_number}"))
-            marker, accepted = files.read_marker(), files.load_accepted()
-            is_new = not (marker or accepted or files.has_file(ACCEPTED))
-        if is_new:
-            saved = load_model_version(self._state_directory)
-            return Selection(saved) if saved else None
-        if accepted and (marker is None or marker.version <= accepted.version):
-            return Selection(accepted)
-        problem = _describe_missing_copy(
-            f"the selected version {marker.version}" if marker else "the selected version"
-        )
-        if accepted and marker and marker.rollback_version <= accepted.version:
-            return Selection(accepted, problem=problem)
-        raise SelectionError(problem)
+        # Without the lock, a paused reader holds up no writer.
+        with suppress(SelectionError):
+            if (selection := self._derive_selection()) is None or selection.problem is None:
+                return selection
+        with self._files.lock_files(is_shared=True):  # A writer may have been between two files.
+            return self._derive_selection()
 
     def load_serving_version(self) -> ModelVersion | None:
         """Return the version of `load_selection`, or None if that is not the selected one."""
@@ -175,6 +162,25 @@ class VersionGate:
     def read_revision(self) -> Revision:
         """Return values that change with the pinned version and with the accepted one."""
         return self._files.read_revision()
+
+    def _derive_selection(self) -> Selection | None:
+        files = self._files
+        if (pinned_number := files.read_pin().version) is not None:
+            if pinned := files.find_version(pinned_number):
+                return Selection(pinned, is_pinned=True)
+            raise SelectionError(_describe_missing_copy(f"the pinned version {pinned_number}"))
+        marker, accepted = files.read_marker(), files.load_accepted()
+        if not (marker or accepted or files.has_file(ACCEPTED)):
+            saved = load_model_version(self._state_directory)
+            return Selection(saved) if saved else None
+        if accepted and (marker is None or marker.version <= accepted.version):
+            return Selection(accepted)
+        problem = _describe_missing_copy(
+            f"the selected version {marker.version}" if marker else "the selected version"
+        )
+        if accepted and marker and marker.rollback_version <= accepted.version:
+            return Selection(accepted, problem=problem)
+        raise SelectionError(problem)
 
     def _apply_pin(self, latest: ModelVersion) -> bool:
         """Make the gate's files follow the recorded pin, and return whether there is one."""
@@ -363,8 +369,14 @@ def _is_network_untrained(candidate: ModelVersion, accepted: ModelVersion | None
 
     A rollback to such a network is the operator's choice.
     """
+    first_version, round_count = candidate.network_version, candidate.trained_round_count
+    if round_count is None:  # Release 0.4 has saved it, and the next download has its lineage.
+        if accepted is None or candidate.policy.model.has_same_network(accepted.policy.model):
+            return False
+        first_version = accepted.version + 1
+        round_count = candidate.version - first_version
     return (
-        candidate.network_version > (accepted.version if accepted else 0)
-        and not _is_unconditional(candidate, candidate.network_version - 1)
-        and (candidate.trained_round_count or 0) < _FIRST_REFERENCE_VERSION
+        first_version > (accepted.version if accepted else 0)
+        and not _is_unconditional(candidate, first_version - 1)
+        and round_count < _FIRST_REFERENCE_VERSION
     )
