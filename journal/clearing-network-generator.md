@@ -49,6 +49,11 @@ export stalls (0.05 per bank-day), drain times, and all faults. A fault has one 
 a rate of 1% to 50% and a duration of 2 hours to 2 days, and a quarter are intermittent. Each seed
 has one vendor's defect, at 10% to 30% of the banks.
 
+## Direct debits and late banks
+`direct_debit_share` and `late_bank_share` were added for [matching's false alarms](who-books-first.md), before any change to the matcher. At their default of 0,
+every seed has its former rows. They follow the model's recollection of the ACH and SEPA Core rules, and no source was read for them: the payee's bank originates,
+the entry is due on the next banking day, and the collector is credited at initiation, submission or settlement. All shares are estimates.
+
 ## Not modelled
 Daylight saving time, currencies, new accounts, corrections of exported rows, and faults in the
 history. Mules are a simple pattern, so the data does not measure the fraud model's quality.

@@ -1,4 +1,4 @@
-"""Direct debits and late banks, after the public descriptions of ACH debits and SEPA Core.
+"""Direct debits and late banks, as with ACH debits and SEPA Core.
 
 The payee's bank originates a direct debit. It credits the collector at initiation, at submission or
 at settlement. The payer's bank gets the entry in a later cycle of a banking day, and books it then.

@@ -67,6 +67,8 @@ class MatchingNetwork:
         self.request_bytes: dict[str, list[int]] = defaultdict(list)
         self.cpu_seconds: dict[str, list[float]] = defaultdict(list)
         self.findings: dict[str, Findings] = {}
+        self.clock_errors: dict[str, int] = {}
+        """By bank: the seconds by which its machine clock is ahead."""
         self._cursors, self._replies = defaultdict(MailboxCursor), defaultdict(list)
         for name in [*self.keys] * 2:  # A client joins before the slowest bank has ingested.
             self._send_request(name, [], 0)
@@ -92,7 +94,8 @@ class MatchingNetwork:
         for is_final in (False, True):
             for name, session in sessions.items():
                 started_at = time.process_time()
-                pinned = Round(graphs[name], (timelines or {}).get(name), now, entries.get(name))
+                clock, timeline = now + self.clock_errors.get(name, 0), (timelines or {}).get(name)
+                pinned = Round(graphs[name], timeline, clock, entries.get(name))
                 items, findings = session.exchange_items(
                     pinned, self._replies.pop(name, []), is_final
                 )

@@ -103,3 +103,21 @@ async def test_evidence_of_a_slow_exchange_goes_with_the_next_update(tmp_path, m
         await worker.wait_for_exchange()
         is_answering.clear()
         assert await run_round(worker, 2, 0.01) == EVIDENCE
+
+
+async def test_takeover_by_the_other_client_starts_one_new_session(tmp_path, monkeypatch):
+    cursors = []
+
+    async def post_to_mailbox(request):
+        cursors.append(request.cursor)
+        return REPLY
+
+    async with run_worker(tmp_path, monkeypatch, post_to_mailbox) as worker:
+        sessions, create_session = [], counterparties.PeerSession
+        monkeypatch.setattr(
+            counterparties, "PeerSession", lambda *_: sessions.append(1) or create_session()
+        )
+        for part_count in range(1, 4):
+            await run_round(worker, part_count, None)
+            worker.observe_takeover("a:7")
+    assert len(sessions) == cursors.count(MailboxCursor()) == 2

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from fedspectra.client import repairs
 from fedspectra.client.scored_graphs import ScoredGraphs
+from fedspectra.graph.matched_rows import MatchedRows
 from fedspectra.graph.overlay import AppliedOverlay
 from fedspectra.graph.transfers import RowsInParts
 from fedspectra.protocol.model import ValidationMetrics
@@ -44,11 +45,12 @@ def test_each_ingest_publishes_its_rows_already_repaired(files, graphs):
     validate_signature(graphs.current.report.repaired_scores)
 
 
-def test_unmatched_rows_stay_hidden_through_expiries_and_fits_until_they_prove_altered(
+def test_unmatched_rows_stay_hidden_through_expiries_and_fits_until_they_match_or_prove_altered(
     files, graphs
 ):
     parts = graphs.current.graph.transfer_parts
-    found = RowsInParts(parts, np.arange(parts[1].start, parts[1].start + 30, dtype=np.uint32))
+    rows = np.arange(parts[1].start, parts[1].start + 30, dtype=np.uint32)
+    found = MatchedRows(RowsInParts(parts, rows), RowsInParts(parts, rows[:0]))
     files.append_part()
     (files.source.transfers / "0.parquet").unlink()
     files.ingest_into(graphs)
@@ -62,6 +64,8 @@ def test_unmatched_rows_stay_hidden_through_expiries_and_fits_until_they_prove_a
     files.append_part()
     files.ingest_into(graphs)
     assert read_report() == [("hidden", row) for row in range(1, 31)]
+    matched = MatchedRows(found.late, RowsInParts(parts, rows[:1]))
+    assert read_report(DUPLICATE_DIAGNOSIS, matched) == [("hidden", row) for row in range(2, 31)]
     altered = replace(DUPLICATE_DIAGNOSIS, evidence={"unrecorded_rows": 6.0})
     assert read_report(altered, found) == [("kept", row) for row in range(1, 31)]
 

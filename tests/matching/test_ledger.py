@@ -59,13 +59,28 @@ def test_states_of_rows_with_one_hash(arrivals, expected):
     rows["slot"], rows["holder"], rows["direction"] = zip(*arrivals, strict=True)
     for index, slot in enumerate(rows["slot"].tolist()):
         ledger.add_rows(rows[index : index + 1], slot)
-    assert ledger.rows["state"].tolist() == match_history(rows)["state"].tolist() == expected
+    assert ledger.rows["state"].tolist() == match_history(rows)[0]["state"].tolist() == expected
 
 
-def test_old_credit_without_a_debit_takes_no_debit_in_flight():
-    rows = np.zeros(2, ROW)
-    rows["slot"], rows["holder"], rows["direction"] = (10, 600), (PEER, OWN), (CREDIT, DEBIT)
-    assert match_history(rows)["state"].tolist() == [UNMATCHED, UNMATCHED]
+@pytest.mark.parametrize(
+    ("slots", "expected", "match_count"),
+    [
+        ((10, 900), [DELAYED, DELAYED], 1),
+        ((10, 1600), [UNMATCHED, UNMATCHED], 0),
+        ((10, 600, 700), [UNMATCHED, DELAYED, DELAYED], 1),
+    ],
+    ids=["collection_before_a_weekend", "expired_credit", "collision_with_a_debit_in_flight"],
+)
+def test_old_credit_matches_a_debit_for_five_days_unless_that_has_its_own(
+    slots, expected, match_count
+):
+    rows = np.zeros(3, ROW)
+    rows["holder"], rows["direction"] = (PEER, OWN, PEER), (CREDIT, DEBIT, CREDIT)
+    rows = rows[: len(slots)]
+    rows["slot"] = slots
+    rows, matches = match_history(rows)
+    assert rows["state"].tolist() == expected
+    assert matches["peer_slot"].tolist() == [slots[0] if len(slots) == 2 else 700] * match_count
 
 
 def test_history_of_another_peer_changes_no_memory_beyond_its_rows():

@@ -9,6 +9,7 @@ from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 from cryptography.hazmat.primitives.hashes import SHA256
 
 from benchmarks.matching.network import create_bank_key
+from fedspectra.matching.collectors import CollectorTable
 from fedspectra.matching.keys import _CONTEXT, PairKey
 from fedspectra.matching.ledger import ACCOUNTS
 from fedspectra.matching.sampling import Request, RowSampler
@@ -39,8 +40,9 @@ def hash_last_part(consortium, key, peer_code="BANKB"):
     graph = consortium.series["banka"].get_snapshot(20)
     code_peers = np.array([0 if code.upper() == peer_code else -1 for code in graph.bank_codes])
     requests = {0: Request(key, 0, (ACCOUNTS,))}
-    groups, _, _ = RowSampler(2).sample_export(graph, code_peers, requests, graph.new_row_start, 1)
-    return collect_hashes(groups[0])
+    sampler = RowSampler(2, CollectorTable(1))
+    export = sampler.sample_export(graph, code_peers, requests, graph.new_row_start, 1)
+    return collect_hashes(export.groups[0])
 
 
 def collect_hashes(groups):

@@ -58,6 +58,7 @@ def test_fault_flags_only_its_bank_while_it_lasts(change, statistics):
     incident = assert_only_incident(Consortium({"banka": change}).run_steps(70), 30, 50)
     assert incident.evidence.keys() == statistics
     assert 0.2 <= incident.rate <= 0.35
+    assert incident.started_at % 300 == incident.ended_at % 300 == 0
     assert abs(incident.started_at - (START_TIME + 300 * 29)) <= 600
     assert abs(incident.ended_at - (START_TIME + 300 * 50)) <= 600
 
@@ -278,7 +279,7 @@ def test_extra_rows_are_the_phantoms_and_neither_of_two_copies(has_expiries):
             for each in series.parts
         )
         consortium.series["banka"], is_phantom = expired, is_phantom[count:]
-    found = consortium.run_steps(45).network.sessions["banka"].matching.extra_rows
+    found = consortium.run_steps(45).network.sessions["banka"].matching.matched_rows.extra
     assert is_phantom[found.rows].all()
     assert len(found.rows) > 0.9 * is_phantom[: found.parts[-1].stop].sum()
 

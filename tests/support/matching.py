@@ -68,9 +68,12 @@ class Consortium:
         self.traffic = []
         """The step, the sender and the item of everything that was posted."""
 
-    def run_steps(self, last_step=STEP_COUNT, change_items=lambda step, items: items):
-        """Run the rounds up to `last_step`. `change_items` alters what each bank posts."""
-        for step in range(self.step, last_step + 1):
+    def run_steps(self, last_step=STEP_COUNT, change_items=lambda step, items: items, stride=1):
+        """Run the round of every `stride`-th step up to `last_step`.
+
+        `change_items` alters what each bank posts.
+        """
+        for step in range(self.step, last_step + 1, stride):
 
             def record_items(bank_id, items, step=step):
                 self.traffic += [(step, bank_id, item) for item in items]

@@ -11,6 +11,7 @@ from typing import NoReturn
 
 import msgspec
 
+from fedspectra.client.clock_steps import ClockSteps
 from fedspectra.client.config import ClientConfig
 from fedspectra.client.correction import CorrectionFitter
 from fedspectra.client.counterparties import CounterpartyWorker
@@ -24,14 +25,15 @@ from fedspectra.client.participant import Participant
 from fedspectra.client.readiness import ModelReadiness
 from fedspectra.client.renewal import follow_renewals
 from fedspectra.client.repairs import Repairer
-from fedspectra.client.scored_graphs import ScoredGraphs
+from fedspectra.client.scored_graphs import ScoredGraph, ScoredGraphs
 from fedspectra.client.scoring.loops import ScoringLoops
 from fedspectra.client.scoring.publisher import ScorePublisher
 from fedspectra.client.source_totals import SourceTotalsWorker
 from fedspectra.client.standby.exchange import DirectiveExchange
-from fedspectra.client.standby.snapshots import SnapshotNames
+from fedspectra.client.standby.snapshots import UNKNOWN_SNAPSHOT, SnapshotNames
 from fedspectra.client.steps import StepRunner
 from fedspectra.client.updates import create_update
+from fedspectra.client.volume_origins import SharedOrigin
 from fedspectra.client.watcher import PartWatcher
 from fedspectra.detection.explanation import get_advice, summarize_fault
 from fedspectra.detection.incident_reports import format_report
@@ -94,6 +96,7 @@ class Client:
         self._observed_version: int | None = None
         self._saved_version: ModelVersion | None = None
         self._has_checked_input = False
+        self._clock_steps, self._shared_origin = ClockSteps(), SharedOrigin()
         self._ingested_source = config.source
         self._source_totals = SourceTotalsWorker(config.feed.allowed_lateness, self._steps)
         self._counterparties = CounterpartyWorker(config, self._steps)
@@ -218,15 +221,20 @@ class Client:
         model_version = self._import_version(model_version)
         self._start_ingest(model_version)
         timeout = INGEST_SHARE_OF_DEADLINE * model_version.policy.rounds.round_deadline
-        if not await self._steps.wait_for_step("ingest", timeout if self.graphs.current else None):
+        # The other client may have reported a later snapshot, which this one must not undo.
+        entry = model_version.entry or self._entry
+        has_graph = self.graphs.current and not (entry and entry.snapshot == UNKNOWN_SNAPSHOT)
+        if not await self._steps.wait_for_step("ingest", timeout if has_graph else None):
             logger.warning(
                 "%s: ingest is still running after %g s, so this round trains on older data",
                 self.client_id,
                 timeout,
             )
-        # Before the first ingest has ended, the deliveries of a downtime may still be unread.
-        observed_at = self.read_clock() if self._has_checked_input else None
+        has_checked_input, observed_at = self._has_checked_input, None
         pinned = self.graphs.pin_current()
+        # Before the first ingest has ended, the deliveries of a downtime may still be unread.
+        if has_checked_input:
+            observed_at = self.read_clock() - self._measure_clock_steps(pinned)
         self._counterparties.start_round(
             Round(pinned.graph, pinned.derived.timeline, self.read_clock(), self._entry)
         )
@@ -249,6 +257,7 @@ class Client:
         update = await self._add_evidence(replace(update, report=report))
         self._steps.start_step("compaction", self.graphs.compact_store)
         report = self.graphs.remove_inherited_window(update.report)
+        report = self._shared_origin.convert_report(report)
         report = self._snapshot_names.export_report(report, pinned.graph, self._entry)
         return replace(update, report=report)
 
@@ -272,13 +281,22 @@ class Client:
         names, entry = self._snapshot_names, model_version.entry
         if entry is None or names.has_own_names(entry):
             return model_version
+        if not names.is_own_number(entry.snapshot):
+            self._counterparties.observe_takeover(entry.update_id)
         current = self.graphs.current
         if current and not names.is_own_number(entry.snapshot):
             current = self.graphs.pin_current()  # The decision may make it the trusted snapshot.
         if not names.is_own_number(entry.snapshot):
             self.graphs.inherit_window(entry)
         graph = current.graph if current else None
-        return replace(model_version, entry=names.import_entry(entry, graph, self._entry))
+        imported = names.import_entry(entry, graph, self._entry)
+        if current and not names.is_own_number(entry.snapshot) and imported.snapshot:
+            self._shared_origin.observe_scores(current.report.scores, entry.scores)
+        return replace(model_version, entry=imported)
+
+    def _measure_clock_steps(self, current: ScoredGraph | None) -> float:
+        feed = current.derived.stream.feed if current else None
+        return self._clock_steps.measure_steps(feed.deadlines if feed else None)
 
     def read_clock(self) -> float:
         """Return the Unix time by which the arrivals of deliveries are measured."""
@@ -343,6 +361,7 @@ class Client:
     def _start_ingest(self, model_version: ModelVersion) -> None:
         def ingest_files(source: BankSource) -> None:
             started_at = time.time()
+            self._measure_clock_steps(self.graphs.current)
             try:
                 self._readiness.ingest_files(self.graphs, source, model_version)
             except Exception as error:
@@ -360,7 +379,7 @@ class Client:
     def _start_repair(self, model_version: ModelVersion) -> None:
         def repair_graph(decided: ModelVersion) -> None:
             decided = self._readiness.substitute_model(decided)
-            self.repairer.update_repair(decided, self._counterparties.extra_rows)
+            self.repairer.update_repair(decided, self._counterparties.matched_rows)
             if current := self.graphs.current:
                 self._correction_fitter.update_correction(current, decided)
 

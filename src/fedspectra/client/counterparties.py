@@ -17,7 +17,8 @@ from fedspectra.client.disagreements import encrypt_disagreements
 from fedspectra.client.evidence_queue import EvidenceQueue
 from fedspectra.client.participant import Participant
 from fedspectra.client.steps import StepRunner
-from fedspectra.graph.transfers import RowsInParts, TransferPart
+from fedspectra.graph.matched_rows import MatchedRows
+from fedspectra.graph.transfers import TransferPart
 from fedspectra.matching.keys import BankKey
 from fedspectra.matching.parameters import PARAMETERS
 from fedspectra.protocol.disagreement import Disagreement
@@ -67,8 +68,10 @@ class CounterpartyWorker:
         self._completed_at = time.monotonic()
         self._counterparty_counts: tuple[int, int] | None = None
         self.disagreements: tuple[Disagreement, ...] = ()
-        self.extra_rows: RowsInParts | None = None
-        """See `MatchingSession.extra_rows`."""
+        self.matched_rows: MatchedRows | None = None
+        """See `MatchingSession.matched_rows`."""
+        self._takeover_id: str | None = None
+        self._must_restart = False
         self._noted: tuple[str, tuple[Disagreement, ...]] | None = None
         """The mailbox that has the bank's note, and the disagreements in it."""
         self._saved_memory = DailyMemory()
@@ -82,6 +85,14 @@ class CounterpartyWorker:
         self._saved_memory = _read_memory(self._config.state_directory / _MEMORY_FILE)
         parameters = PARAMETERS if self._config.matching else None
         return PeerSession(self._key, parameters, self._saved_memory)
+
+    def observe_takeover(self, update_id: str) -> None:
+        """Start the next round from the histories, as the bank's other client has sent `update_id`.
+
+        The counterparties have followed that client, and this one's verdicts are outdated.
+        """
+        self._must_restart |= update_id != self._takeover_id
+        self._takeover_id = update_id
 
     def start_round(self, pinned: Round) -> None:
         """Make `run` process `pinned` in place of any round that still waits, if it takes part."""
@@ -137,6 +148,10 @@ class CounterpartyWorker:
     async def _run_round(
         self, participant: Participant, pinned: Round, is_trained: asyncio.Event
     ) -> None:
+        if self._must_restart:
+            self.__dict__.pop("_session", None)
+            self._must_restart, self._cursor, self._replies = False, MailboxCursor(), []
+            self.matched_rows = self._noted = None
         is_active = True
         for is_final in (False, True):
             # A small bank has nothing to send or receive in most rounds, and asks only once.
@@ -157,11 +172,12 @@ class CounterpartyWorker:
         basis = self.queue.create_basis(pinned.graph.transfer_parts)
         pinned = pinned._replace(entry=basis.entry)
         items, findings = self._session.exchange_items(pinned, replies, is_final)
-        if findings:
+        if findings and not self._must_restart:
             self.queue.add_evidence(findings.evidence, basis)
             self._counterparty_counts = findings.counterparty_counts
             self.disagreements = findings.disagreements
-            self.extra_rows = matching.extra_rows if (matching := self._session.matching) else None
+            matching = self._session.matching
+            self.matched_rows = matching.matched_rows if matching else None
         if (memory := self._session.reconciler.memory) != self._saved_memory:
             try:
                 path = self._config.state_directory / _MEMORY_FILE

@@ -14,7 +14,7 @@ from fedspectra.client.scored_graphs import ScoredGraphs
 from fedspectra.detection.incidents import ACCOUNT_KINDS
 from fedspectra.detection.matching_statistics import UNRECORDED_ROWS
 from fedspectra.detection.statistics import STATISTICS
-from fedspectra.graph.transfers import RowsInParts
+from fedspectra.graph.matched_rows import MatchedRows
 from fedspectra.graph.version import Graph
 from fedspectra.kernels.threads import use_background_pool
 from fedspectra.protocol.incident import Incident
@@ -60,11 +60,11 @@ class Repairer:
         self._next_report_time = 0.0
 
     def update_repair(
-        self, model_version: ModelVersion, extra_rows: RowsInParts | None = None
+        self, model_version: ModelVersion, matched_rows: MatchedRows | None = None
     ) -> None:
         """Match the current graph's overlay and the reports to `model_version.entry`.
 
-        `extra_rows` are those that matching attributes to the open incident.
+        `matched_rows` are the latest findings of matching.
         """
         if not self._graphs.is_stored:
             return
@@ -84,16 +84,18 @@ class Repairer:
                     self._fit_key, self._reported_version = plan.key, None
                     self._next_report_time = 0.0
         is_stream = self._get_repair().unrepaired_share is not None
-        if plan and is_stream and extra_rows and incidents[-1].is_open:
-            self._add_extra_rows(extra_rows, UNRECORDED_ROWS in incidents[-1].evidence)
+        if plan and is_stream and matched_rows:
+            self._apply_matched_rows(matched_rows, incidents[-1])
         if plan is None:
             self._remove_repair()
         elif self._is_report_due():
             self._update_reports(plan)
         self._inputs = inputs
 
-    def _add_extra_rows(self, rows: RowsInParts, is_altered: bool) -> None:
-        current = self._get_repair()
+    def _apply_matched_rows(self, rows: MatchedRows, latest: Incident) -> None:
+        if not latest.is_open:
+            rows = rows._replace(extra=rows.extra._replace(rows=rows.extra.rows[:0]))
+        current, is_altered = self._get_repair(), UNRECORDED_ROWS in latest.evidence
         snapshot = self._graphs.store.open_version(current.graph.snapshot_id)
         if repair := update_unmatched_rows(current, snapshot, rows, is_altered):
             repair.graph.inherit_indexes(current.graph)

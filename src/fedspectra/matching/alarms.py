@@ -11,8 +11,7 @@ from numpy.typing import NDArray
 
 from fedspectra.kernels.compilation import compile_inline_kernel, compile_kernel
 from fedspectra.matching.evidence import EXACT, find_rate_index
-from fedspectra.matching.expectations import BATCH
-from fedspectra.matching.ledger import CREDIT, DEBIT, WINDOW_SLOTS
+from fedspectra.matching.ledger import BATCH, CREDIT, DEBIT, WINDOW_SLOTS
 from fedspectra.matching.parameters import Parameters
 
 NO_ALARM = _NO_AGE = -1
@@ -29,6 +28,11 @@ class Alarm(NamedTuple):
     age: int = 0
     last_age: int = _NO_AGE
 
+    @property
+    def has_ended(self) -> bool:
+        """Whether healthy rows have refuted a fault."""
+        return self.direction == NO_ALARM and self.last_age != _NO_AGE
+
 
 class KnownFault(NamedTuple):
     """A fault that began in the slot `onset`, and was still open in `slot`."""
@@ -38,6 +42,10 @@ class KnownFault(NamedTuple):
     slot: int
     onset: int
 
+    def get_age(self, slot: int) -> int:
+        """Return the age in `slot` from which the window's rows can show the fault's end."""
+        return min(slot - self.slot, WINDOW_SLOTS - 1)
+
 
 class AlarmState:
     """What the earlier rounds have decided about the rows of one holder."""
@@ -46,17 +54,25 @@ class AlarmState:
         self._parameters = parameters
         self.known_fault: KnownFault | None = None
         """It is reported until there is evidence of its end."""
+        self.latest_fault: KnownFault | None = None
+        """The one that the rows have last shown, as of its onset."""
         self.is_open = self._is_intermittent = False
         self.end_slot = self._closed_slot = -WINDOW_SLOTS
         """The last slot of the latest fault that has ended, and the one in which that was found."""
 
     def find_alarm(
-        self, slot: int, ratios: NDArray[np.float32], limits: NDArray[np.float64], weight: float
+        self,
+        slot: int,
+        ratios: NDArray[np.float32],
+        limits: NDArray[np.float64],
+        weight: float,
+        fault: KnownFault | None,
     ) -> Alarm:
-        """Return the alarm in `slot`, if its `ratios` count `weight` times. See `_find_alarm`."""
+        """Return the alarm in `slot`, if its `ratios` count `weight` times, and `fault` lasts until
+        they refute it. See `_find_alarm`."""
         parameters, known = self._parameters, Alarm()
-        if fault := self.known_fault:
-            known = Alarm(fault.direction, find_rate_index(fault.rate), int(slot - fault.slot))
+        if fault:
+            known = Alarm(fault.direction, find_rate_index(fault.rate), fault.get_age(slot))
         recovery_slots = parameters.recovery_slots
         if self.is_open and self._is_intermittent:
             recovery_slots = parameters.intermittent_recovery_slots
@@ -81,8 +97,10 @@ class AlarmState:
         was_open, self.is_open = self.is_open, alarm.direction != NO_ALARM
         if self.is_open and not was_open:
             self._is_intermittent = slot - alarm.age - self.end_slot <= self._parameters.pause_slots
-        if was_open and not self.is_open and alarm.last_age != _NO_AGE:
-            self.end_slot, self._closed_slot, self.known_fault = slot - alarm.last_age, slot, None
+        if alarm.has_ended:
+            self.known_fault = None
+            if was_open:
+                self.end_slot, self._closed_slot = slot - alarm.last_age, slot
 
     def _get_level(self, slot: int) -> float:
         is_lowered = self.is_open or self.has_just_closed(slot)
@@ -100,7 +118,8 @@ def _find_alarm(
 ) -> Alarm:
     """Return the present alarm, whose direction is `NO_ALARM` if there is none.
 
-    The payer's bank books first, so prompt credits are the evidence that all else supports.
+    Prompt credits of other accounts than collectors follow their debits, so they are the evidence
+    that all else supports.
 
     Args:
         ratios: Log likelihood ratios by [age, series, rate].

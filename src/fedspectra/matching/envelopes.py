@@ -48,6 +48,8 @@ class Group(msgspec.Struct, frozen=True, array_like=True, gc=False):
     direction: _Flag
     is_bulk: bool
     is_repeat: bool
+    """The rows can match, but are no evidence: another row of their export and pair represents
+    their account, or they are a collector's credits, or far older than their export."""
     hashes: bytes
     """Sorted little-endian 16-bit hashes."""
 
@@ -85,7 +87,7 @@ def build_rows(groups: Iterable[tuple[int, int, int, Group]]) -> Records:
     headers, hashes = [], []
     for peer, holder, slot, group in groups:
         flags = group.direction, group.is_bulk, group.is_repeat
-        headers.append((slot - group.age, 0, peer, 0, holder, *flags, 0, 0, 0, 0, 0))
+        headers.append((slot - group.age, 0, 0, peer, 0, holder, *flags, 0, 0, 0, 0, 0))
         hashes.append(group.hashes)
     rows = np.array(headers, ROW).repeat([len(each) // 2 for each in hashes])
     rows["hash"] = np.frombuffer(b"".join(hashes), "<u2")

@@ -9,8 +9,15 @@ from numpy.typing import NDArray
 
 from fedspectra.kernels.compilation import compile_inline_kernel, compile_kernel
 from fedspectra.matching.evidence import RATE_COUNT
-from fedspectra.matching.expectations import NO_SERIES
-from fedspectra.matching.ledger import CREDIT, HOLDERS, PEER, UNMATCHED, WINDOW_SLOTS, Records
+from fedspectra.matching.ledger import (
+    CREDIT,
+    HOLDERS,
+    NO_SERIES,
+    PEER,
+    UNMATCHED,
+    WINDOW_SLOTS,
+    Records,
+)
 from fedspectra.matching.parameters import Parameters
 
 MAX_EPISODE_COUNT = 8

@@ -6,8 +6,18 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedspectra.kernels.compilation import compile_inline_kernel, compile_kernel
-from fedspectra.matching.expectations import BATCH, NO_SERIES, Expectations
-from fedspectra.matching.ledger import CREDIT, DEBIT, OWN, PEER, UNMATCHED, WINDOW_SLOTS, Records
+from fedspectra.matching.expectations import Expectations
+from fedspectra.matching.ledger import (
+    BATCH,
+    CREDIT,
+    DEBIT,
+    NO_SERIES,
+    OWN,
+    PEER,
+    UNMATCHED,
+    WINDOW_SLOTS,
+    Records,
+)
 from fedspectra.matching.parameters import Parameters
 from fedspectra.matching.shares import SHARES
 

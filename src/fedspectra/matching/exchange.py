@@ -4,16 +4,26 @@ from collections import defaultdict
 from collections.abc import Container, Sequence
 
 import numpy as np
+from msgspec.structs import replace
 
 from fedspectra.graph.version import Graph
 from fedspectra.matching.channel import Channel
-from fedspectra.matching.envelopes import Envelope, Group, build_rows
-from fedspectra.matching.history import KnownFaults, PairHistory, learn_pair
-from fedspectra.matching.ledger import OWN, PEER
-from fedspectra.matching.matcher import Matcher
+from fedspectra.matching.clocks import PeerClock, RowKinds
+from fedspectra.matching.collectors import CollectorTable
+from fedspectra.matching.envelopes import Envelope, build_rows
+from fedspectra.matching.history import KnownFaults, PairHistory, learn_collectors, learn_pair
+from fedspectra.matching.ledger import OWN, PEER, Records
+from fedspectra.matching.matcher import Fault, Matcher
 from fedspectra.matching.parameters import Parameters
 from fedspectra.matching.peers import Peer, PeerDirectory
-from fedspectra.matching.sampling import HISTORY_SLOTS, Export, Request, RowSampler, list_key_kinds
+from fedspectra.matching.sampling import (
+    HISTORY_SLOTS,
+    Export,
+    Indices,
+    Request,
+    RowSampler,
+    list_key_kinds,
+)
 from fedspectra.protocol.evidence import SLOTS_PER_DAY
 
 _MIN_BASELINE_ROWS = 16
@@ -22,34 +32,37 @@ _RENEWAL_PERIOD_SLOTS = 36
 
 
 class Exchange:
-    """Matches the rows that are appended from `slot` on. It replaces all channels of `directory`.
+    """Matches the rows appended to `graph` from `slot` on. It replaces `directory`'s channels.
 
     Args:
-        open_rates: See `Matcher`.
+        open_faults: See `Matcher`.
     """
 
     def __init__(
         self,
         directory: PeerDirectory,
+        graph: Graph,
         slot: int,
-        open_rates: dict[int, float],
+        open_faults: dict[int, Fault],
         parameters: Parameters,
     ) -> None:
         self._directory, self._export_slot = directory, slot
-        self.matcher = Matcher(slot, open_rates, parameters)
-        self._sampler = RowSampler(parameters.bulk_factor)
+        self._collectors = CollectorTable(graph.account_count)
+        self.matcher = Matcher(slot, open_faults, self._collectors, parameters)
+        self._sampler = RowSampler(parameters.bulk_factor, self._collectors)
         self._row_count = self.expired_row_count = 0
         """The rows that have left the graph, which the `position` of a ROW record includes."""
         self._streaming_peers: set[int] = set()
         self._member_serial = -1
         """That of `directory` when the history was last searched for counterparties."""
         for peer in directory.keyed_peers:
-            peer.channel = None
+            peer.channel, peer.clock = None, PeerClock()
 
     def exchange_rows(
         self,
         graph: Graph,
         start: int,
+        row_kinds: RowKinds,
         slot: int,
         envelopes: Sequence[tuple[Peer, Envelope]],
         known: KnownFaults,
@@ -59,12 +72,13 @@ class Exchange:
 
         Args:
             start: The first row of `graph` that the previous call lacked.
+            row_kinds: Those of the rows from `start`.
             envelopes: Those that have arrived since, with their senders.
             deferred_names: The peers that get no envelope now.
         """
         directory, code_peers = self._directory, self._directory.map_codes(graph.bank_codes)
         counterparties = self._replace_channels(graph, slot)
-        accepted = _accept_envelopes(envelopes)
+        accepted = _accept_envelopes(envelopes, slot)
         channels = {peer: peer.channel for peer in directory.keyed_peers if peer.channel}
         requests = {
             peer.index: Request(peer.key, each.level, (*each.key_kinds, *each.peer_key_kinds))
@@ -73,33 +87,36 @@ class Exchange:
         }
         starting = [peer for peer, each in accepted.items() if each[0].sequence == 0]
         unsent = [peer for peer, each in channels.items() if each.is_open and not each.sent_count]
-        histories: dict[int, list[Group]] = {}
+        history = export = Export()
         if selected := {peer.index: requests[peer.index] for peer in (*starting, *unsent)}:
-            histories = self._sampler.sample_history(graph, code_peers, selected)
-        export = Export()
+            history = self._sampler.sample_history(graph, code_peers, selected)
         self.expired_row_count += (self._row_count or start) - start
         self._row_count = graph.snapshot_row_count
         if start < graph.snapshot_row_count:
             gap, self._export_slot = max(slot - self._export_slot, 1), slot
-            export = self._sampler.sample_export(graph, code_peers, requests, start, gap)
+            export = self._sampler.sample_export(graph, code_peers, requests, start, gap, row_kinds)
             counterparties += export.peers
 
         # The rows of a stream that has ended would stay unmatched.
         streaming = {peer.index for peer, each in channels.items() if each.received_count}
         learned = dict.fromkeys(self._streaming_peers - streaming, PairHistory())
         self._streaming_peers = streaming
-        for peer in starting:
-            own_groups, envelope = histories.get(peer.index, []), accepted[peer][0]
-            learned[peer.index] = _start_pair(peer, slot, own_groups, envelope, known)
+        if starting:
+            own_rows = self._build_own_rows(history, slot)
+            for peer in starting:
+                learned[peer.index] = _start_pair(
+                    peer, slot, own_rows.get(peer.index), accepted[peer][0], known
+                )
         if learned:
-            self.matcher.replace_peers(learned, known)
+            learned = learn_collectors(learned, self._collectors, slot, known.excluded_slots)
+            self.matcher.replace_peers(learned, known, slot - self._export_slot)
         # The history of a starting peer has this round's rows already.
         self._add_rows(slot, export, accepted, {peer.index for peer in starting})
 
         directory.request_keys(counterparties)
         results, status = [], self.matcher.get_status(known)
         for peer, channel in channels.items():
-            groups = (export.groups if channel.sent_count else histories).get(peer.index, [])
+            groups = (export if channel.sent_count else history).groups.get(peer.index, [])
             groups = [each for each in groups if each.key_kind in channel.peer_key_kinds]
             created = channel.create_envelopes(status, groups, peer.name in deferred_names)
             results += [(peer, each) for each in created]
@@ -126,6 +143,18 @@ class Exchange:
             peer.renewal_slot = None
         return list(levels)
 
+    def _build_own_rows(self, sample: Export, slot: int) -> dict[int, tuple[Records, Indices]]:
+        """Return, by peer, the ROW records of the history's `sample` and their kinds of hashes."""
+        results, stop = {}, 0
+        for peer, groups in sample.groups.items():
+            rows = build_rows((peer, OWN, slot, each) for each in groups)
+            start, stop = stop, stop + len(rows)
+            rows["position"] = sample.indices[start:stop] + self.expired_row_count
+            rows["account"] = sample.accounts[start:stop]
+            sizes = [len(each.hashes) // 2 for each in groups]
+            results[peer] = rows, np.repeat([each.key_kind for each in groups], sizes)
+        return results
+
     def _add_rows(
         self, slot: int, export: Export, accepted: dict[Peer, list[Envelope]], skipped: set[int]
     ) -> None:
@@ -140,6 +169,7 @@ class Exchange:
         groups += [(peer, OWN, slot, i) for peer, each in export.groups.items() for i in each]
         rows = build_rows(groups)
         rows["position"][rows["holder"] == OWN] = export.indices + self.expired_row_count
+        rows["account"][rows["holder"] == OWN] = export.accounts
         is_matched = [
             (channel := self._directory.peers[peer].channel) is not None
             and channel.received_count > 0
@@ -151,8 +181,13 @@ class Exchange:
         self.matcher.add_rows(slot, rows[np.array(is_matched, np.bool_).repeat(sizes)], statuses)
 
 
-def _accept_envelopes(envelopes: Sequence[tuple[Peer, Envelope]]) -> dict[Peer, list[Envelope]]:
-    """Return, by sender, those of `envelopes` that continue its present stream, in order."""
+def _accept_envelopes(
+    envelopes: Sequence[tuple[Peer, Envelope]], slot: int
+) -> dict[Peer, list[Envelope]]:
+    """Return, by sender, those of `envelopes` that continue its present stream, in order.
+
+    Their slots are converted to the bank's clock, on which they have arrived in `slot`.
+    """
     accepted: dict[Peer, list[Envelope]] = defaultdict(list)
     for peer, envelope in envelopes:
         assert peer.channel is not None
@@ -161,23 +196,35 @@ def _accept_envelopes(envelopes: Sequence[tuple[Peer, Envelope]]) -> dict[Peer, 
             accepted.pop(peer, None)
         if is_next:
             accepted[peer].append(envelope)
+    for peer, stream in accepted.items():
+        statuses = [each.status for each in stream if each.status]
+        if offset := peer.clock.estimate_offset(slot, statuses[-1].slot):
+            stream[:] = (
+                replace(
+                    each, status=replace(i, slot=i.slot + offset, watermark=i.watermark + offset)
+                )
+                for each, i in zip(stream, statuses, strict=True)
+            )
     return accepted
 
 
 def _start_pair(
-    peer: Peer, slot: int, own_groups: list[Group], envelope: Envelope, known: KnownFaults
+    peer: Peer,
+    slot: int,
+    own: tuple[Records, Indices] | None,
+    envelope: Envelope,
+    known: KnownFaults,
 ) -> PairHistory:
     """Return `learn_pair` for `peer`, request its kind of hash, and schedule the pair's renewal.
 
-    `own_groups` is the bank's history in `slot`, and `envelope` has the peer's.
+    `own` is the bank's history in `slot`, from `_build_own_rows`, and `envelope` has the peer's.
     """
     assert peer.channel is not None and envelope.status is not None
-    groups = [(peer.index, OWN, slot, each) for each in own_groups]
-    groups += [(peer.index, PEER, envelope.status.slot, each) for each in envelope.groups]
-    rows_by_kind = {
-        kind: build_rows(each for each in groups if each[3].key_kind == kind)
-        for kind in peer.channel.key_kinds
-    }
+    rows_by_kind = {}
+    for kind in peer.channel.key_kinds:
+        groups = (each for each in envelope.groups if each.key_kind == kind)
+        rows = build_rows((peer.index, PEER, envelope.status.slot, each) for each in groups)
+        rows_by_kind[kind] = np.concatenate((own[0][own[1] == kind], rows)) if own else rows
     pair = learn_pair(rows_by_kind, slot, known.excluded_slots)
     peer.channel.key_kinds = () if pair.key_kind is None else (pair.key_kind,)
     period = HISTORY_SLOTS if pair.row_count >= _MIN_BASELINE_ROWS else SLOTS_PER_DAY

@@ -12,9 +12,11 @@ from numpy.typing import NDArray
 from fedspectra.kernels.compilation import compile_inline_kernel, compile_kernel
 from fedspectra.matching.baseline import Baseline
 from fedspectra.matching.ledger import (
+    BATCH,
     CREDIT,
     DEBIT,
     DISCARDED,
+    NO_SERIES,
     OWN,
     PEER,
     PROMPT_SLOTS,
@@ -25,9 +27,6 @@ from fedspectra.matching.ledger import (
 from fedspectra.matching.parameters import Parameters
 from fedspectra.matching.shares import AGE_BINS, CODE_COUNT, IN_FLIGHT, LATE, SHARES, encode_share
 
-BATCH, NO_SERIES = 2, 3
-"""The `series` of a row is its direction, `BATCH` for a peer's credit whose debit would be old, or
-`NO_SERIES` if it is no evidence."""
 EPISODE = np.dtype([("holder", "i4"), ("first", "i4"), ("last", "i4"), ("rate", "f4")])
 """The slots in which a peer may have a fault, with the `holder` as that peer sees it."""
 
@@ -36,6 +35,8 @@ _EPISODE_MARGIN_SLOTS = 3
 """The banks' export lags differ, so an episode also explains so many slots around it."""
 _PRIOR_BATCH_ROWS = 2
 """The weight of all peers' batch share in that of one group."""
+_MAX_IN_FLIGHT_SHARE = 0.9
+"""A peer reports more while it has seen no debits, and a matched one then refutes no fault."""
 _HELD_SHARE = 0.02
 """So many credits follow their debits late without any batch, as after a screening."""
 
@@ -52,12 +53,17 @@ class Expectations(NamedTuple):
     late_shares: NDArray[np.float64]
     """With the three fields before it, the bank's `ExportProgress`."""
     pair_late_shares: NDArray[np.float64]
-    """See `PeerLateness.compute_shares`."""
+    """See `PairLags.compute_late_shares`."""
+    lags: NDArray[np.int64]
+    """See `PairLags.lags`."""
+    leading_share: float
+    """See `CollectorTable.leading_share`."""
     peer_slots: NDArray[np.int64]
     peer_watermarks: NDArray[np.int64]
     peer_shares: NDArray[np.uint8]
     peer_episodes: Records
-    """With the three fields before it, the latest `Status` of each peer. A rate of 0 is none."""
+    """With the three fields before it, the latest `Status` of each peer. A rate of 0 is none. The
+    pair's lag is subtracted from the watermark."""
 
 
 class _Group(NamedTuple):
@@ -73,6 +79,8 @@ class _Group(NamedTuple):
     in_flight: float
     excess: float
     """The rate of the peer's own episode."""
+    leading_share: float
+    """The share of the credits that belong to collectors which are not known yet."""
 
 
 @compile_kernel
@@ -91,7 +99,7 @@ def rate_rows(rows: Records, expectations: Expectations, parameters: Parameters)
                 break
             row["series"], row["limit_code"] = NO_SERIES, CODE_COUNT - 1
             matched_count += _is_matched_credit(row)
-            batch_count += _is_batch_credit(row, expectations.export_gaps[age])
+            batch_count += _is_batch_credit(row, expectations.export_gaps[age], expectations.lags)
             stop += 1
         due_age = _get_due_age(first, expectations)
         if due_age < 0:
@@ -103,7 +111,8 @@ def rate_rows(rows: Records, expectations: Expectations, parameters: Parameters)
         early_share = parameters.leading_share * (due_age < parameters.leading_slots)
         if holder == PEER and due_age < backlog_age:
             early_share = 1.0  # The debits of a batch are older, and so can be in the backlog.
-        group = _Group(early_share, batch_share, factor, late, in_flight, excess)
+        leading_share = expectations.leading_share * (holder == OWN)
+        group = _Group(early_share, batch_share, factor, late, in_flight, excess, leading_share)
         rated_kind, series, share_code, limit_code = -1, NO_SERIES, 0, 0
         for index in range(start, stop):
             row = rows[index]
@@ -134,7 +143,7 @@ def _rate_row(
     holder, is_bulk = row["holder"], row["is_bulk"]
     share = baseline.shares[row["peer"], holder, row["direction"], is_bulk]
     if row["direction"] == DEBIT:
-        if is_bulk and group.early_share:
+        if (is_bulk and group.early_share) or group.in_flight > _MAX_IN_FLIGHT_SHARE:
             return NO_SERIES, 1.0, 1.0
         share = min(max(share, group.in_flight) + group.excess, 1.0)
         # Own debits are in flight for as long as the bank chooses, so only repair uses them.
@@ -143,8 +152,9 @@ def _rate_row(
     exponent = baseline.exponents[holder, is_bulk] * (1.0 if is_bulk else group.volume_factor)
     limit = 1 - (1 - share) ** exponent + parameters.late_tolerance * (group.late + group.excess)
     limit += group.early_share * (1.0 if is_bulk else max(group.batch_share - _HELD_SHARE, 0.0))
+    limit += group.leading_share * parameters.leading_tolerances[is_bulk]
     is_batch = holder == PEER and group.batch_share > parameters.batch_share
-    return BATCH if is_batch else CREDIT, share + group.late, limit
+    return BATCH if is_batch else CREDIT, share + group.late + group.leading_share, limit
 
 
 @compile_inline_kernel
@@ -158,7 +168,9 @@ def _get_due_age(row: np.void, expectations: Expectations) -> int:
             return -1  # It can be so old that its counterpart has expired.
         return int(expectations.peer_watermarks[row["peer"]] - row["slot"])
     due_age = int(expectations.latest_slot - row["slot"])
-    return due_age if due_age >= 0 and expectations.is_due[due_age] else -1
+    lag = int(expectations.lags[PEER, row["peer"]])
+    is_due = due_age >= lag and expectations.is_due[due_age] and expectations.is_due[due_age - lag]
+    return due_age - lag if is_due else -1
 
 
 @compile_inline_kernel
@@ -209,7 +221,9 @@ def _describe_slots(
         age, holder = expectations.slot - row["slot"], row["holder"]
         if age < WINDOW_SLOTS and row["direction"] == CREDIT:
             matched_counts[holder, age] += _is_matched_credit(row)
-            batch_counts[holder, age] += _is_batch_credit(row, expectations.export_gaps[age])
+            batch_counts[holder, age] += _is_batch_credit(
+                row, expectations.export_gaps[age], expectations.lags
+            )
             single_counts[age] += holder == PEER and not row["is_bulk"]
             oldest_age = max(oldest_age, age)
     factors, usual_count = np.ones((2, WINDOW_SLOTS)), expectations.baseline.usual_credits
@@ -248,9 +262,10 @@ def _is_matched_credit(row: np.void) -> bool:
 
 
 @compile_inline_kernel
-def _is_batch_credit(row: np.void, export_gap: float) -> bool:
+def _is_batch_credit(row: np.void, export_gap: float, lags: NDArray[np.int64]) -> bool:
     """Return whether `row` came long after its debit, and after the bank's previous export."""
     max_lead = PROMPT_SLOTS + (export_gap - 1) * (row["holder"] == OWN)
+    max_lead += lags[1 - row["holder"], row["peer"]]
     return _is_matched_credit(row) and row["lead"] > max_lead
 
 

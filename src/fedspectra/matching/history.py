@@ -6,13 +6,17 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from fedspectra.matching.collectors import CollectorTable
 from fedspectra.matching.ledger import (
     ACCOUNTS,
+    CREDIT,
     DEBIT,
     DELAYED,
     DISCARDED,
+    MATCH,
     OWN,
     PEER,
+    PROMPT_SLOTS,
     REFERENCE,
     ROW,
     UNMATCHED,
@@ -30,12 +34,15 @@ it is `DELAYED`, since batch clearing can keep it in flight beyond the window.
 END_MARGIN_SLOTS = SLOTS_PER_DAY // 8
 """The latest rows of a history are not counted, because their counterparts may be merely late."""
 
-NO_ROWS = np.zeros(0, ROW)
+NO_ROWS, NO_MATCHES = np.zeros(0, ROW), np.zeros(0, MATCH)
 
 _START_MARGIN_SLOTS = _MIN_COUNTED_SLOTS = SLOTS_PER_DAY // 2
 _NEARBY_ROW_COUNT = 12
 _MIN_MATCHED_ROWS = 4
 _MIN_MATCHED_SHARE = 0.35
+_MIN_INSTANT_SLOT_COUNT, _MIN_INSTANT_SHARE = 8, 0.1
+"""A pair's offset must be that of the matches in so many slots, and of this share of all."""
+_OFFSET_SPREAD_SLOTS = 3
 _REFERENCE_PENALTY = 0.03
 """References must match by this much more than accounts, since they miss a wrong account."""
 
@@ -64,13 +71,20 @@ class PairHistory(NamedTuple):
     unmatched_rows: Records = NO_ROWS
     row_count: int = 0
     """The most counted rows of any kind of hash."""
+    offset: int | None = None
+    """The slots by which the peer's history has an instant payment later, if it shows that."""
+    leading_shares: tuple[float, float] | None = None
+    """By holder: the share of its counted credits that precede their debits. It needs `offset`."""
+    matches: Records = NO_MATCHES
+    rows: Records = NO_ROWS
 
 
 def learn_pair(
     rows_by_kind: Mapping[int, Records], slot: int, excluded_slots: Sequence[range]
 ) -> PairHistory:
     """Match both banks' sampled history as of `slot`. Rows in `excluded_slots` are not counted."""
-    histories = {kind: match_history(rows) for kind, rows in rows_by_kind.items()}
+    matched = {kind: match_history(rows) for kind, rows in rows_by_kind.items()}
+    histories = {kind: rows for kind, (rows, _) in matched.items()}
     counts = {kind: _count_rows(each, slot, excluded_slots) for kind, each in histories.items()}
     row_count = int(max((each[:, ALL_ROWS].sum() for each in counts.values()), default=0))
     shares = np.zeros((2, 2))
@@ -86,8 +100,64 @@ def learn_pair(
     if is_usable[REFERENCE] and (not is_usable[ACCOUNTS] or is_better.sum() == 1):
         kind = REFERENCE
         keyless_shares = _compute_keyless_shares(rows_by_kind, counts[kind])
-    unmatched_rows = histories[kind][np.isin(histories[kind]["state"], (UNMATCHED, DISCARDED))]
-    return PairHistory(kind, counts[kind], keyless_shares, unmatched_rows, row_count)
+    rows, matches = matched[kind]
+    unmatched_rows = rows[np.isin(rows["state"], (UNMATCHED, DISCARDED))]
+    offset = _find_offset(matches)
+    return PairHistory(
+        kind, counts[kind], keyless_shares, unmatched_rows, row_count, offset, None, matches, rows
+    )
+
+
+def learn_collectors(
+    pairs: Mapping[int, PairHistory],
+    collectors: CollectorTable,
+    slot: int,
+    excluded_slots: Sequence[range],
+) -> dict[int, PairHistory]:
+    """Add the own credits of `pairs` to `collectors`, and return `pairs` without the collectors'.
+
+    The other arguments are those of `learn_pair`.
+    """
+    timed = [each for each in pairs.values() if each.offset is not None]
+    matches = np.concatenate([NO_MATCHES, *(each.matches for each in timed)])
+    offsets = np.repeat([each.offset or 0 for each in timed], [len(i.matches) for i in timed])
+    is_leading = matches["peer_slot"] - matches["own_slot"] > offsets + PROMPT_SLOTS
+    indices = np.flatnonzero(matches["own_direction"] == CREDIT)
+    indices = indices[np.argsort(matches["own_slot"][indices], kind="stable")]
+    ages = slot - matches["own_slot"][indices].astype(np.float64)
+    ages[ages < SLOTS_PER_DAY] = np.inf  # Their collections have not matched yet.
+    collectors.add_credits(matches["account"][indices], is_leading[indices], ages, slot)
+    results = {}
+    for peer, pair in pairs.items():
+        rows = pair.rows
+        is_credit = (rows["holder"] == OWN) & (rows["direction"] == CREDIT)
+        if (is_collection := is_credit & collectors.find_collectors(rows["account"])).any():
+            rows["is_repeat"] |= is_collection
+            pair = pair._replace(counts=_count_rows(rows, slot, excluded_slots))
+        if pair.offset is not None:
+            debits = pair.matches[pair.matches["own_direction"] == DEBIT]
+            leads = debits["own_slot"] - debits["peer_slot"] + pair.offset
+            peer_share = float((leads > END_MARGIN_SLOTS).sum() / (len(leads) + 1))
+            pair = pair._replace(leading_shares=(collectors.leading_share, peer_share))
+        results[peer] = pair._replace(rows=NO_ROWS)
+    return results
+
+
+def _find_offset(matches: Records) -> int | None:
+    """Return `PairHistory.offset`: the difference of the slots of `matches` that is most common.
+
+    A file's rows share their slots, so each pair of slots counts once.
+    """
+    differences = matches["peer_slot"].astype(np.int64) - matches["own_slot"]
+    differences = np.unique(differences << 32 | matches["own_slot"]) >> 32
+    if not len(differences):
+        return None
+    counts = differences.searchsorted(differences + _OFFSET_SPREAD_SLOTS)
+    counts -= np.arange(len(differences))
+    start = int(counts.argmax())
+    if counts[start] < max(_MIN_INSTANT_SLOT_COUNT, _MIN_INSTANT_SHARE * len(differences)):
+        return None
+    return int(differences[start + counts[start] // 2])
 
 
 def _compute_matched_shares(counts: NDArray[np.float32]) -> NDArray[np.float64]:

@@ -51,7 +51,7 @@ def _search_pairs(
     rates = np.zeros((DAY_COUNT, 2))
     if len(pairs) < _MIN_PEER_COUNT:
         return rates
-    rows, unmatched = _sum_references(pairs, holder)
+    rows, unmatched, leading_share = _sum_references(pairs, holder)
     days = np.flatnonzero(rows.min(axis=1) >= _MIN_DAY_ROWS)
     if not len(days) or days[0] > 1:
         return rates
@@ -87,6 +87,7 @@ def _search_pairs(
         later, earlier = slice(max(index - 1, 1)), slice(index, None)  # The onset's day is mixed.
         # The oldest credits can lack debits that precede the history.
         usual = np.maximum(shares[index:-1].max(axis=0), bound_shares(slice(index, -1), 2))
+        usual[CREDIT] += leading_share  # The latest direct debits still lack their debits.
         lowest = np.minimum(
             shares[later].min(axis=0), bound_shares(later, -deviation - (index <= 2))
         )
@@ -129,8 +130,9 @@ def _has_agreeing_peers(pairs: Sequence[PairHistory], holder: int, rate: float) 
 
 def _sum_references(
     pairs: Sequence[PairHistory], holder: int
-) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
-    """Return all and unmatched rows by [day, direction], of the peers that agree best.
+) -> tuple[NDArray[np.float64], NDArray[np.float64], float]:
+    """Return all and unmatched rows by [day, direction], of the peers that agree best, and the
+    share of their credits that precede their debits.
 
     Each day's peers are selected on the other days, so that chance lowers no share.
     """
@@ -151,4 +153,6 @@ def _sum_references(
     # One peer's own fault or stalled export is no evidence.
     weights[(weights * unmatched[:, :, CREDIT]).argmax(axis=0), np.arange(DAY_COUNT)] = 0
     sums = [np.einsum("pd,pdx->dx", weights, each).clip(0) for each in (rows, unmatched)]
-    return sums[0], sums[1]
+    leading_shares = [each.leading_shares[holder] if each.leading_shares else -1 for each in pairs]
+    credits = (weights * rows[:, :, CREDIT]).sum(axis=1) * (np.array(leading_shares) >= 0)
+    return sums[0], sums[1], float(credits @ leading_shares / (credits.sum() + 1))

@@ -16,20 +16,26 @@ WINDOW_SLOTS = 3 * SLOTS_PER_DAY // 2
 """The age up to which a row is evidence."""
 PENDING_SLOTS = 7 * SLOTS_PER_DAY
 """The age up to which a debit can match. Batch clearing can pause for four days, and then the
-export. A credit can only within `WINDOW_SLOTS`, or else old ones would take debits in flight."""
+export."""
+_MAX_CREDIT_LEAD = 5 * SLOTS_PER_DAY
+"""The same for a credit, which precedes its debit if it is collected before a weekend."""
 PROMPT_SLOTS = 6
 MAX_LEAD = 255
+BATCH, NO_SERIES = 2, 3
+"""The `series` of a row is its direction, `BATCH` for a peer's credit whose debit would be old, or
+`NO_SERIES` if it is no evidence."""
 
 ROW = np.dtype(
     [
         ("slot", "i4"),
         ("position", "u4"),  # Of an own row in the stream of all the bank's rows, modulo 2 ** 32.
+        ("account", "u4"),  # Of an own row: its payee's index in the `CollectorTable`.
         ("peer", "u2"),
         ("hash", "u2"),
         ("holder", "u1"),
         ("direction", "u1"),
         ("is_bulk", "u1"),
-        ("is_repeat", "u1"),  # Another transfer of its export and pair represents its account.
+        ("is_repeat", "u1"),  # It is no evidence: see `Group.is_repeat`.
         ("state", "u1"),
         ("lead", "u1"),  # The slots by which its counterpart preceded it, up to `MAX_LEAD`.
         ("series", "u1"),  # `rate_rows` sets this field and the next two.
@@ -40,11 +46,31 @@ ROW = np.dtype(
 )
 UNMATCHED, PROMPT, DELAYED, DISCARDED = range(4)
 """The states of a row. It is `PROMPT` if its counterpart arrived within `PROMPT_SLOTS` of it."""
-MATCH = np.dtype([("own_slot", "i4"), ("peer_slot", "i4"), ("earlier_row", "i4")])
-"""Two matching rows. `earlier_row` is the index in `Ledger.rows` of the first to arrive, or -1."""
-_UNMATCHED_ROW = np.dtype([("cell", "i8"), ("serial", "i8"), ("slot", "i4"), ("holder", "i4")])
+MATCH = np.dtype(
+    [
+        ("own_slot", "i4"),
+        ("peer_slot", "i4"),
+        ("earlier_row", "i4"),  # The index in `Ledger.rows` of the first to arrive, or -1.
+        ("position", "u4"),
+        ("account", "u4"),
+        ("peer", "u2"),
+        ("own_direction", "u1"),
+        ("is_retracted", "u1"),  # The record undoes an earlier match, which was a collision.
+    ]
+)
+"""Two matching rows, with the `position` and the `account` of the own one."""
+_UNMATCHED_ROW = np.dtype(
+    [
+        ("cell", "i8"),
+        ("serial", "i8"),
+        ("slot", "i4"),
+        ("holder", "i4"),
+        ("position", "u4"),
+        ("account", "u4"),
+    ]
+)
 _DELAYED_MATCH = np.dtype(
-    [*_UNMATCHED_ROW.descr, ("later_serial", "i8"), ("later_slot", "i4"), ("expiry_slot", "i4")]
+    [("earlier", _UNMATCHED_ROW), ("later", _UNMATCHED_ROW), ("cell", "i8"), ("expiry_slot", "i8")]
 )
 _REVISION_SLOTS = 36
 """A delayed match can be revised for as long as its delay, but at most this if the debit led."""
@@ -99,11 +125,15 @@ class Ledger:
         self._pending, _ = _match_rows(kept, unmatched, 0, -len(unmatched), slot)
 
 
-def match_history(rows: Records) -> Records:
-    """Return the ROW records `rows` in the order of their slots, with the `state` of each."""
+def match_history(rows: Records) -> tuple[Records, Records]:
+    """Return the ROW records `rows` in the order of their slots, with the `state` of each, and
+    their final MATCH records."""
     rows = rows.take(np.argsort(rows["slot"], kind="stable"))
-    _match_rows(_Pending(), rows, 0, 0, 0)
-    return rows
+    _, matches = _match_rows(_Pending(), rows, 0, 0, 0)
+    # Only the last record of an earlier row can stand.
+    _, indices = np.unique(matches["earlier_row"][::-1], return_index=True)
+    matches = matches[::-1][indices]
+    return rows, matches[matches["is_retracted"] == 0]
 
 
 @compile_kernel
@@ -149,7 +179,7 @@ def _merge_rows(
     old_unmatched, old_delayed = pending
     unmatched = np.empty(len(old_unmatched) + len(cells), _UNMATCHED_ROW)
     delayed = np.empty(len(old_delayed) + len(cells), _DELAYED_MATCH)
-    matches = np.empty(len(cells), MATCH)
+    matches, scratch = np.empty(2 * len(cells), MATCH), np.empty(2, _UNMATCHED_ROW)
     size = cursor = delayed_size = delayed_cursor = match_count = 0
     for position in range(len(cells) + 1):
         cell = cells[position] if position < len(cells) else 1 << 62
@@ -163,43 +193,44 @@ def _merge_rows(
             delayed_cursor += 1
         if position == len(cells):
             break
-        row, serial = rows[indices[position]], first_serial + indices[position]
+        row, new, other = rows[indices[position]], scratch[0], scratch[1]
         slot, holder = row["slot"], row["holder"]
+        new["cell"], new["serial"] = cell, first_serial + indices[position]
+        new["slot"], new["holder"] = slot, holder
+        new["position"], new["account"] = row["position"], row["account"]
         while size and row["direction"] == DEBIT and _is_expired(unmatched[size - 1], cell, row):
             size -= 1
-        other, revised = unmatched[max(size - 1, 0)], delayed[max(delayed_size - 1, 0)]
-        if size and other["cell"] == cell and other["holder"] != holder:
-            other_slot, other_serial = other["slot"], other["serial"]
+        last, revised = unmatched[max(size - 1, 0)], delayed[max(delayed_size - 1, 0)]
+        if size and last["cell"] == cell and last["holder"] != holder:
+            _copy_entry(last, other)
             size -= 1
-            if slot - other_slot > PROMPT_SLOTS:
+            if slot - other["slot"] > PROMPT_SLOTS:
                 added = delayed[delayed_size]
-                added["cell"], added["serial"] = cell, other_serial
-                added["slot"], added["holder"] = other_slot, other["holder"]
-                added["later_slot"], added["later_serial"] = slot, serial
+                _copy_entry(other, added["earlier"])
+                _copy_entry(new, added["later"])
                 max_delay = PENDING_SLOTS if row["direction"] == DEBIT else _REVISION_SLOTS
-                added["expiry_slot"] = slot + min(slot - other_slot, max_delay)
+                added["cell"] = cell
+                added["expiry_slot"] = slot + min(slot - other["slot"], max_delay)
                 delayed_size += 1
         elif (
             delayed_size
-            and (revised["cell"], revised["holder"]) == (cell, holder)
+            and (revised["cell"], revised["earlier"]["holder"]) == (cell, holder)
             and slot < revised["expiry_slot"]
         ):
-            other_slot, other_serial = revised["later_slot"], revised["later_serial"]
-            _set_fields(unmatched[size], cell, revised["serial"], revised["slot"], holder)
-            _set_state(rows, revised["serial"] - first_serial, UNMATCHED)
-            size, delayed_size = size + 1, delayed_size - 1
+            _copy_entry(revised["later"], other)
+            _copy_entry(revised["earlier"], unmatched[size])
+            _set_state(rows, revised["earlier"]["serial"] - first_serial, UNMATCHED)
+            _set_match(matches[match_count], revised["earlier"], other, first_serial, True)
+            size, delayed_size, match_count = size + 1, delayed_size - 1, match_count + 1
         else:
             row["state"] = UNMATCHED
-            _set_fields(unmatched[size], cell, serial, slot, holder)
+            _copy_entry(new, unmatched[size])
             size += 1
             continue
-        row["state"] = PROMPT if abs(slot - other_slot) <= PROMPT_SLOTS else DELAYED
-        row["lead"] = min(max(slot - other_slot, 0), MAX_LEAD)
-        _set_state(rows, other_serial - first_serial, row["state"])
-        match = matches[match_count]
-        match["own_slot"] = slot if holder == OWN else other_slot
-        match["peer_slot"] = other_slot if holder == OWN else slot
-        match["earlier_row"] = max(other_serial - first_serial, -1)
+        row["state"] = PROMPT if abs(slot - other["slot"]) <= PROMPT_SLOTS else DELAYED
+        row["lead"] = min(max(slot - other["slot"], 0), MAX_LEAD)
+        _set_state(rows, other["serial"] - first_serial, row["state"])
+        _set_match(matches[match_count], other, new, first_serial, False)
         match_count += 1
     return unmatched[:size], delayed[:delayed_size], matches[:match_count]
 
@@ -224,12 +255,27 @@ def _discard_reversals(unmatched: Records, rows: Records, first_serial: int) -> 
 def _is_expired(entry: np.void, cell: int, debit: np.void) -> bool:
     """Return whether `entry` is a credit in the `cell` of `debit`, but too old to match it."""
     is_credit = entry["cell"] == cell and entry["holder"] != debit["holder"]
-    return bool(is_credit and debit["slot"] - entry["slot"] > WINDOW_SLOTS)
+    return bool(is_credit and debit["slot"] - entry["slot"] > _MAX_CREDIT_LEAD)
 
 
 @compile_inline_kernel
-def _set_fields(entry: np.void, cell: int, serial: int, slot: int, holder: int) -> None:
-    entry["cell"], entry["serial"], entry["slot"], entry["holder"] = cell, serial, slot, holder
+def _copy_entry(source: np.void, target: np.void) -> None:
+    target["cell"], target["serial"] = source["cell"], source["serial"]
+    target["slot"], target["holder"] = source["slot"], source["holder"]
+    target["position"], target["account"] = source["position"], source["account"]
+
+
+@compile_inline_kernel
+def _set_match(
+    match: np.void, earlier: np.void, later: np.void, first_serial: int, is_retracted: bool
+) -> None:
+    """Make `match` the MATCH record of the two `_UNMATCHED_ROW` records."""
+    own, peer = (earlier, later) if earlier["holder"] == OWN else (later, earlier)
+    match["own_slot"], match["peer_slot"] = own["slot"], peer["slot"]
+    match["earlier_row"] = max(earlier["serial"] - first_serial, -1)
+    match["position"], match["account"] = own["position"], own["account"]
+    match["peer"], match["own_direction"] = own["cell"] >> 17, own["cell"] & 1
+    match["is_retracted"] = is_retracted
 
 
 @compile_inline_kernel

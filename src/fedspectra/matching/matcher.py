@@ -1,5 +1,6 @@
 """Decides from sampled hashes whether this bank has extra rows, or lacks rows."""
 
+from collections import deque
 from collections.abc import Mapping
 from typing import Any, NamedTuple
 
@@ -8,6 +9,7 @@ from numpy.typing import NDArray
 
 from fedspectra.matching.alarms import NO_ALARM, Alarm, AlarmState, KnownFault
 from fedspectra.matching.baseline import SUMS_SHAPE, compute_baseline, sum_healthy_counts
+from fedspectra.matching.collectors import CollectorTable, exclude_collections
 from fedspectra.matching.envelopes import Episode, Status
 from fedspectra.matching.episodes import MAX_EPISODE_COUNT, find_episodes
 from fedspectra.matching.evidence import (
@@ -17,26 +19,31 @@ from fedspectra.matching.evidence import (
     sum_excess,
     sum_ratios,
 )
-from fedspectra.matching.expectations import BATCH, EPISODE, Expectations, rate_rows
-from fedspectra.matching.history import NO_ROWS, KnownFaults, PairHistory
+from fedspectra.matching.expectations import EPISODE, Expectations, rate_rows
+from fedspectra.matching.history import NO_MATCHES, NO_ROWS, KnownFaults, PairHistory
 from fedspectra.matching.history_faults import find_history_faults
+from fedspectra.matching.lags import PairLags
 from fedspectra.matching.ledger import (
+    BATCH,
     CREDIT,
     DEBIT,
     HOLDERS,
     OWN,
+    PEER,
     UNMATCHED,
     WINDOW_SLOTS,
     Ledger,
     Records,
 )
 from fedspectra.matching.parameters import Parameters
-from fedspectra.matching.progress import ExportProgress, PeerLateness
+from fedspectra.matching.progress import ExportProgress
 from fedspectra.matching.shares import CODE_COUNT, SHARES, SHARES_SHAPE, encode_shares, pool_shares
 from fedspectra.protocol.evidence import SLOTS_PER_DAY
 
 _NO_PEER = -1
 _MIN_EXTRA_PROBABILITY = 0.9
+_RELEASE_SLOTS = 12
+"""The repair learns for so many slots of a row that has matched late."""
 _BATCH_SLOT_COUNT = 12
 """The histories that arrive within so many slots are searched for a fault together."""
 
@@ -46,6 +53,8 @@ class Fault(NamedTuple):
 
     rate: float
     age: int
+    direction: int
+    """That of the holder's rows which show it."""
 
 
 class Matcher:
@@ -53,19 +62,27 @@ class Matcher:
 
     Args:
         slot: The present slot.
-        open_rates: By holder, the rate of a fault that is known to be open. It is reported until
+        open_faults: By holder, a fault that is known to be open. It is reported until
             there is evidence of its end.
     """
 
-    def __init__(self, slot: int, open_rates: dict[int, float], parameters: Parameters) -> None:
+    def __init__(
+        self,
+        slot: int,
+        open_faults: dict[int, Fault],
+        collectors: CollectorTable,
+        parameters: Parameters,
+    ) -> None:
         self._parameters, self._ratio_table = parameters, build_ratio_table()
         self._slot = self._batch_slot = self._assessed_slot = slot
         self._batch: dict[int, PairHistory] = {}
         self._states = [AlarmState(parameters) for _ in HOLDERS]
-        for holder, rate in open_rates.items():
-            self._states[holder].known_fault = KnownFault(CREDIT, rate, slot, slot)
+        for holder, (rate, age, direction) in open_faults.items():
+            self._states[holder].known_fault = KnownFault(direction, rate, slot, slot - age)
         self._ledger, self._progress = Ledger(), ExportProgress(parameters, slot)
-        self._lateness = PeerLateness()
+        self._lags, self._collectors = PairLags(), collectors
+        self._late_matches: deque[tuple[int, Records]] = deque()
+        """With their slots: the recent MATCH records whose own row came before the peer's."""
         self._counts = np.zeros((1, *SUMS_SHAPE))
         self._baseline = compute_baseline(self._counts, parameters)
         self._peer_slots, self._peer_watermarks = np.zeros(1, np.int64), np.zeros(1, np.int64)
@@ -75,10 +92,18 @@ class Matcher:
         self._episodes: tuple[Episode, ...] = ()
         """With `_shares`: what `assess_rows` has found in `_assessed_slot`."""
 
-    def replace_peers(self, pairs: Mapping[int, PairHistory], known: KnownFaults) -> None:
-        """Start again with the peers of `pairs`, and search their histories for a fault."""
+    def replace_peers(
+        self, pairs: Mapping[int, PairHistory], known: KnownFaults, idle_slot_count: int
+    ) -> None:
+        """Start again with the peers of `pairs`, and search their histories for a fault.
+
+        The bank's history ends with an export that arrived `idle_slot_count` slots ago.
+        """
         peer_count, slot = max(pairs) + 1, self._slot
-        self._lateness.add_peers(peer_count)
+        for peer, pair in pairs.items():
+            offset = 0 if pair.offset is None else pair.offset + idle_slot_count
+            self._lags.replace_peer(peer, offset)
+            self._record_late_matches(pair.matches, pair.offset or 0)
         self._counts = _extend_array(self._counts, peer_count)
         self._peer_episodes = _extend_array(self._peer_episodes, peer_count)
         self._peer_slots = _extend_array(self._peer_slots, peer_count)
@@ -88,7 +113,8 @@ class Matcher:
         self._ledger.replace_peers(list(pairs), unmatched_rows, slot)
         if slot > self._batch_slot + _BATCH_SLOT_COUNT:
             self._batch_slot, self._batch = slot, {}
-        self._batch |= {peer: each._replace(unmatched_rows=NO_ROWS) for peer, each in pairs.items()}
+        for peer, pair in pairs.items():
+            self._batch[peer] = pair._replace(unmatched_rows=NO_ROWS, matches=NO_MATCHES)
         rates = self._search_batch(known)
         for peer, pair in self._batch.items():
             self._counts[peer] = sum_healthy_counts(pair.counts, rates)
@@ -116,7 +142,8 @@ class Matcher:
 
         All their peers must have been passed to `replace_peers`. Later slots count as `slot`.
         """
-        watermarks = self._peer_watermarks.copy()
+        watermarks = np.stack((self._peer_watermarks, self._peer_watermarks))
+        watermarks[PEER] = self._progress.latest_slot
         if statuses:
             peers, values = list(statuses), statuses.values()
             self._peer_slots[peers] = [min(each.slot, slot) for each in values]
@@ -132,8 +159,32 @@ class Matcher:
         rows["slot"] = np.minimum(rows["slot"], slot)
         self._slot = slot
         matches = self._ledger.add_rows(rows, slot)
+        self._record_late_matches(matches, 0)
+        is_retracted = matches["is_retracted"] > 0
+        retracted, matches = matches[is_retracted], matches[~is_retracted]
         self._progress.record_rows(slot, self._ledger.rows, rows, matches)
-        self._lateness.record_rows(self._ledger.rows, rows, matches, watermarks)
+        collectors, accounts = self._collectors, matches["account"]
+        is_leading = self._lags.record_matches(
+            self._ledger.rows, rows, matches, collectors.find_collectors(accounts), watermarks
+        )
+        is_credit = matches["own_direction"] == CREDIT
+        ages = np.zeros(np.count_nonzero(is_credit))
+        collectors.add_credits(accounts[is_credit], is_leading[is_credit], ages, slot)
+        is_credit = retracted["own_direction"] == CREDIT
+        is_credit &= retracted["own_slot"] < retracted["peer_slot"]
+        collectors.retract_credits(retracted["account"][is_credit])
+
+    def _record_late_matches(self, matches: Records, offset: int) -> None:
+        while self._late_matches and self._late_matches[0][0] <= self._slot - _RELEASE_SLOTS:
+            self._late_matches.popleft()
+        if (is_late := matches["peer_slot"] - matches["own_slot"] > offset).any():
+            self._late_matches.append((self._slot, matches[is_late]))
+
+    def find_late_rows(self) -> NDArray[np.uint32]:
+        """Return the `position` of each own row that has recently got its late counterpart."""
+        matches = np.concatenate([NO_MATCHES, *(each for _, each in self._late_matches)])[::-1]
+        positions, indices = np.unique(matches["position"], return_index=True)
+        return np.asarray(positions[matches["is_retracted"][indices] == 0])
 
     def get_status(self, known: KnownFaults) -> Status:
         """Return the status for the peers, with the results of the latest `assess_rows`."""
@@ -161,6 +212,7 @@ class Matcher:
         """
         progress, rows, parameters = self._progress, self._ledger.rows, self._parameters
         slot, late_shares = self._slot, progress.compute_late_shares()
+        watermarks = self._peer_watermarks - self._lags.lags[OWN]
         expectations = Expectations(
             slot,
             self._baseline,
@@ -168,16 +220,20 @@ class Matcher:
             progress.latest_slot,
             progress.is_due,
             late_shares,
-            self._lateness.compute_shares(),
+            self._lags.compute_late_shares(),
+            self._lags.lags,
+            self._collectors.leading_share,
             self._peer_slots,
-            self._peer_watermarks,
+            watermarks,
             pool_shares(self._peer_shares, self._peer_slots > 0),
             self._peer_episodes,
         )
         rate_rows(rows, expectations, parameters)
+        has_fault = self._states[OWN].is_open or self._states[OWN].known_fault is not None
+        exclude_collections(rows, self._collectors.counts, has_fault)
         episodes = find_episodes(rows, slot, len(self._counts), self._ratio_table, parameters)
         self._assessed_slot, self._episodes = slot, tuple(episodes)
-        shares = encode_shares(rows, slot, self._peer_watermarks, late_shares[CREDIT])
+        shares = encode_shares(rows, slot, watermarks, late_shares[CREDIT])
         self._shares = shares.tobytes()
         ratios = sum_ratios(rows, expectations, self._ratio_table, _NO_PEER, parameters)
         return {
@@ -216,11 +272,11 @@ class Matcher:
         state, parameters, slot, fault = self._states[holder], self._parameters, self._slot, None
         # An export after a long gap has a higher limit, as it has many jobs.
         limits = parameters.slot_limit * np.cbrt(expectations.export_gaps ** (holder == OWN))
-        weight = parameters.own_row_weight if holder == OWN else 1.0
-        alarm = state.find_alarm(slot, ratios[holder], limits, weight)
+        weight, known = parameters.own_row_weight if holder == OWN else 1.0, state.known_fault
+        ratios, rows, table = ratios[holder], self._ledger.rows, self._ratio_table
+        alarm = state.find_alarm(slot, ratios, limits, weight, known)
         if alarm.direction != NO_ALARM:
-            rows, period = self._ledger.rows, (slot - alarm.age, slot - alarm.last_age)
-            table = self._ratio_table
+            period = slot - alarm.age, slot - alarm.last_age
             counts, excess, evidence = sum_excess(
                 rows,
                 len(self._counts),
@@ -231,15 +287,22 @@ class Matcher:
             )
             # Without rows yet, as after a restart, this is the rate of the hypothesis.
             rate = (excess.sum() + FAULT_RATES[alarm.rate_index]) / (counts.sum() + 1)
-            fault = Fault(float(np.clip(rate, FAULT_RATES[0], 1)), alarm.age)
-            if (known := state.known_fault) and alarm.age >= slot - known.slot:
+            fault = Fault(float(np.clip(rate, FAULT_RATES[0], 1)), alarm.age, alarm.direction)
+            if known and alarm.age >= known.get_age(slot):
                 fault = fault._replace(age=slot - known.onset)
             else:
-                worst_peer = int(evidence.argmax())
-                others = sum_ratios(rows, expectations, table, worst_peer, parameters)[holder]
-                weight *= parameters.single_peer_factor
-                if not state.confirm_alarm(slot, others[: alarm.age + 1], limits, weight):
+                ratios = sum_ratios(rows, expectations, table, int(evidence.argmax()), parameters)
+                ratios, others_weight = ratios[holder], weight * parameters.single_peer_factor
+                if not state.confirm_alarm(slot, ratios[: alarm.age + 1], limits, others_weight):
                     alarm, fault = Alarm(), None
+        if fault:
+            onset = slot - fault.age
+            state.latest_fault = KnownFault(fault.direction, fault.rate, slot - alarm.age, onset)
+        elif state.is_open and not alarm.has_ended and (latest := state.latest_fault):
+            # Rows that have expired, or that a peer's restart has discarded, refute nothing.
+            alarm = state.find_alarm(slot, ratios, limits, weight, latest)
+            if alarm.direction != NO_ALARM:
+                fault = Fault(latest.rate, slot - latest.onset, latest.direction)
         state.record_alarm(slot, alarm)
         return fault
 

@@ -19,6 +19,8 @@ class Parameters(NamedTuple):
     leading_slots: int = 36
     leading_share: float = 0.6
     """Up to this share of a posting's credits can precede their debits, by `leading_slots`."""
+    leading_tolerances: tuple[float, float] = (2.0, 5.0)
+    """The factor by which the share of new collectors can rise: in single rows, and in bulk."""
     batch_share: float = 0.25
     """A peer's credits of one slot are a batch if this share of their debits is older."""
     job_tolerance: float = 5.0

@@ -2,11 +2,12 @@
 
 from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import numpy as np
 
 from fedspectra.matching.channel import MAX_RETRY_ROUNDS, RETRY_ROUNDS, Channel
+from fedspectra.matching.clocks import PeerClock
 from fedspectra.matching.keys import BankKey, PairKey
 from fedspectra.matching.sampling import NO_PEER, Indices
 from fedspectra.protocol.mailbox import Item
@@ -27,6 +28,7 @@ class Peer:
     """The mailbox that has last listed `codes`."""
     key: PairKey | None = None
     channel: Channel | None = None
+    clock: PeerClock = field(default_factory=PeerClock)
     renewal_slot: int | None = None
     """When the channel is replaced, so that its baseline and sampling level are learned again."""
     key_request_round: int = 0

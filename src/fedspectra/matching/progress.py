@@ -12,9 +12,6 @@ from fedspectra.matching.ledger import CREDIT, OWN, PEER, WINDOW_SLOTS, Records
 from fedspectra.matching.parameters import Parameters
 from fedspectra.protocol.evidence import SLOTS_PER_DAY
 
-_LAG_SLOTS = 4
-"""The ordinary lag of an export spreads its rows over so many slots."""
-_PRIOR_ROWS, _MAX_PAIR_ROWS = 10, 400
 _INITIAL_LATE_SHARES = 0.4 * 0.5 ** np.arange(4)
 """By age: added during the first `_INITIAL_EXPORT_COUNT` exports, which show no lateness yet."""
 _INITIAL_EXPORT_COUNT = 6
@@ -22,6 +19,8 @@ _MAX_LEAD_SLOTS = 2
 """A peer's row that arrives later than this after the bank's says nothing about the export."""
 _MIN_DRAIN_SPEED = 0.1
 """A backlog drains if an export has this share of the rows of its mean slot. Fewer can collide."""
+_MIN_UNCONFIRMED_ROWS, _MAX_UNCONFIRMED_SHARE = 20, 0.05
+"""Exports of so many rows keep the bank's lag if at most this share of them has matched."""
 _AWAITED, _EXPORTED, _JUST_EXPORTED = range(3)
 """Credits that did not follow their debits, those of them that have matched since, and all the
 rows that have matched in the present slot."""
@@ -41,9 +40,10 @@ class _Backlog:
 class ExportProgress:
     """Which of the peers' rows are due at the bank, and the share of them that is merely late.
 
-    The watermark follows the matched rows. When it jumps, the slots between can be a backlog that
-    drains beside the live rows, in any order. They are due once it has stopped draining. Those
-    after its last exported row are due one by one, at the pace of the slowest tolerated drain.
+    The watermark follows the matched rows, or else the exports. When it jumps, the slots between
+    can be a backlog that drains beside the live rows, in any order. They are due once it has
+    stopped draining. Those after its last exported row are due one by one, at the pace of the
+    slowest tolerated drain.
     """
 
     def __init__(self, parameters: Parameters, slot: int) -> None:
@@ -58,6 +58,8 @@ class ExportProgress:
         """By present age: the slots since the bank's previous export."""
         self._matched_slots = np.zeros(0, np.int32)
         """The slots of the matches since `export_slot`."""
+        self._unconfirmed_row_count, self._assumed_slot = 0, slot
+        """The own rows since exports last had matches, and `latest_slot` at the lag of then."""
         self._was_prompt = False
         self._gaps: deque[int] = deque([1], maxlen=15)
         self._backlogs: list[_Backlog] = []
@@ -85,6 +87,8 @@ class ExportProgress:
         self._slot = slot
         if slot > self.export_slot and (added["holder"] == OWN).any():
             self._record_export()
+        is_evidence = (added["holder"] == OWN) & (added["is_repeat"] == 0)
+        self._unconfirmed_row_count += int(is_evidence.sum())
         state = self.is_due, self._counts, self._late_counts, self._peer_counts
         _count_rows(rows, added, matches, slot, self.latest_slot, *state)
         if slot == self.export_slot and len(matches):
@@ -104,6 +108,7 @@ class ExportProgress:
         return np.asarray(shares)
 
     def _record_export(self) -> None:
+        self._assume_progress()
         gap = self._slot - self.export_slot
         self._was_prompt = gap <= 1 and self.latest_slot >= self._slot - 1
         self.export_slot, self._matched_slots = self._slot, self._matched_slots[:0]
@@ -112,6 +117,18 @@ class ExportProgress:
             backlog.idle_slot_count += min(gap, self._compute_max_gap())
         self._late_counts *= 1 - 1 / SLOTS_PER_DAY
         self._peer_counts *= 1 - 1 / SLOTS_PER_DAY
+
+    def _assume_progress(self) -> None:
+        """Advance the watermark over the exports up to the latest, if next to no row has matched.
+
+        Otherwise a fault that alters every row would make no row of the peers due.
+        """
+        self._assumed_slot += min(self._gaps[-1], self._compute_max_gap())
+        if len(self._matched_slots) <= _MAX_UNCONFIRMED_SHARE * self._unconfirmed_row_count:
+            if self._unconfirmed_row_count < _MIN_UNCONFIRMED_ROWS:
+                return
+            self.latest_slot = max(self.latest_slot, min(self._assumed_slot, self.export_slot))
+        self._unconfirmed_row_count, self._assumed_slot = 0, self.latest_slot
 
     def _compute_max_gap(self) -> int:
         """Return the longest gap between two exports that is no pause."""
@@ -166,7 +183,7 @@ def _count_rows(
     """Update the last three arguments, which are the fields of `ExportProgress`."""
     for row in rows[len(rows) - len(added) :]:
         if row["holder"] == PEER:
-            peer_counts[row["direction"]] += not row["is_bulk"]
+            peer_counts[row["direction"]] += not (row["is_bulk"] or row["is_repeat"])
             if row["direction"] == CREDIT and slot - row["slot"] < WINDOW_SLOTS:
                 counts[_AWAITED, slot - row["slot"]] += not row["lead"]
     for match in matches:
@@ -181,52 +198,6 @@ def _count_rows(
         direction = row["direction"] ^ (row["holder"] == OWN)
         counts[_EXPORTED, age] += direction == CREDIT
         counts[_JUST_EXPORTED, age] += 1
-        if row["holder"] == PEER and not row["is_bulk"] and due_age >= 0 and is_due[due_age]:
+        is_single = not (row["is_bulk"] or row["is_repeat"])
+        if row["holder"] == PEER and is_single and due_age >= 0 and is_due[due_age]:
             late_counts[direction, due_age] += 1
-
-
-class PeerLateness:
-    """The share of the bank's credits that each peer exports just after its watermark passes them.
-
-    A peer reports a mean over its counterparties, which is too low for one that exports sooner.
-    """
-
-    def __init__(self) -> None:
-        self._counts = np.zeros((1, 1 + _LAG_SLOTS))
-        """By peer: decaying counts of the credits, and of those late by at least 0, 1... slots."""
-
-    def add_peers(self, peer_count: int) -> None:
-        """Make room for the peers below `peer_count`."""
-        self._counts = np.pad(self._counts, ((0, max(peer_count - len(self._counts), 0)), (0, 0)))
-
-    def record_rows(
-        self, rows: Records, added: Records, matches: Records, watermarks: NDArray[np.int64]
-    ) -> None:
-        """Count as `ExportProgress.record_rows`. `watermarks` are the peers' before `added`."""
-        _count_late_credits(rows, added, matches, watermarks, self._counts)
-
-    def compute_shares(self) -> NDArray[np.float64]:
-        """Return the shares by [peer, age at its watermark], below `_LAG_SLOTS`."""
-        counts = self._counts + _PRIOR_ROWS * self._counts.sum(0) / (self._counts[:, 0].sum() + 1)
-        return np.asarray(counts[:, 1:] / (counts[:, :1] + 1))
-
-
-@compile_kernel
-def _count_late_credits(
-    rows: Records,
-    added: Records,
-    matches: Records,
-    watermarks: NDArray[np.int64],
-    counts: NDArray[np.float64],
-) -> None:
-    for row in added:
-        if row["holder"] == OWN and row["direction"] == CREDIT and not row["is_bulk"]:
-            counts[row["peer"], 0] += 1
-            if counts[row["peer"], 0] > _MAX_PAIR_ROWS:
-                counts[row["peer"]] /= 2
-    for match in matches:
-        if match["earlier_row"] >= 0 and match["own_slot"] < match["peer_slot"]:
-            row = rows[match["earlier_row"]]
-            age = watermarks[row["peer"]] - row["slot"]
-            if row["direction"] == CREDIT and not row["is_bulk"] and 0 <= age < _LAG_SLOTS:
-                counts[row["peer"], 1 : 2 + age] += 1

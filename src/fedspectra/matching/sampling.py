@@ -3,7 +3,7 @@
 from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
 from itertools import pairwise
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
@@ -11,9 +11,11 @@ from numpy.typing import NDArray
 
 from fedspectra.arrays import BoolArray
 from fedspectra.graph.version import Graph
+from fedspectra.matching.clocks import RowKinds, find_latest_time
+from fedspectra.matching.collectors import Accounts, CollectorTable
 from fedspectra.matching.envelopes import Group
 from fedspectra.matching.keys import PairKey
-from fedspectra.matching.ledger import ACCOUNTS, KEY_KINDS, REFERENCE
+from fedspectra.matching.ledger import ACCOUNTS, CREDIT, KEY_KINDS, REFERENCE
 from fedspectra.protocol.evidence import SLOT_SECONDS, SLOTS_PER_DAY
 
 HISTORY_SLOTS = 7 * SLOTS_PER_DAY
@@ -23,7 +25,6 @@ _PAIR_ROWS_RANGE = (2.0, 32.0)
 _BANK_ROWS_PER_SLOT = 1000.0
 _COMPARED_EXPORT_COUNT = 24
 _CHUNK_ROW_COUNT = 1 << 20
-_TIME_SAMPLE_SIZE = 1 << 16
 _CELL_MULTIPLIER = 0x9E3779B1
 
 Indices = NDArray[np.int64]
@@ -38,12 +39,14 @@ class Request(NamedTuple):
 
 
 class Export(NamedTuple):
-    """The sample of the rows that one round appends."""
+    """The sample of the rows that one round appends, or of the history."""
 
     groups: Mapping[int, list[Group]] = {}
     """By peer."""
     indices: Indices = np.zeros(0, np.int64)
     """The row of each hash of `groups`, in their order."""
+    accounts: Accounts = np.zeros(0, np.uint32)
+    """The payee of each of those rows."""
     peers: Sequence[int] = ()
     """All those that the rows name, also outside the sample."""
 
@@ -55,6 +58,11 @@ class _Rows(NamedTuple):
     peers: Indices
     directions: Indices
     ages: Indices
+    is_old: BoolArray
+
+    def select_rows(self, mask: BoolArray) -> "_Rows":
+        columns: list[Any] = [column[mask] for column in self]
+        return _Rows(*columns)
 
 
 def list_key_kinds(graph: Graph) -> tuple[int, ...]:
@@ -66,14 +74,6 @@ def list_key_kinds(graph: Graph) -> tuple[int, ...]:
     return tuple(kind for kind, is_present in kinds.items() if is_present)
 
 
-def find_latest_time(graph: Graph, start: int, quantile: float) -> float | None:
-    """Return a high `quantile` of the timestamps of `graph` from row `start`, if it has any."""
-    times = graph.get_column("timestamp")[start : graph.snapshot_row_count]
-    times = times[:: len(times) // _TIME_SAMPLE_SIZE + 1]
-    times = np.sort(times[np.isfinite(times)])
-    return float(times[int(quantile * (len(times) - 1))]) if len(times) else None
-
-
 class RowSampler:
     """Samples the rows of successive snapshots, and tells bulk postings from other exports.
 
@@ -81,8 +81,8 @@ class RowSampler:
     overlay is ignored, so that it cannot hide a fault.
     """
 
-    def __init__(self, bulk_factor: float) -> None:
-        self._bulk_factor = bulk_factor
+    def __init__(self, bulk_factor: float, collectors: CollectorTable) -> None:
+        self._bulk_factor, self._collectors = bulk_factor, collectors
         self._recent_rates = np.zeros((0, 2))
         """The rows per slot of the latest exports, by direction."""
 
@@ -101,22 +101,22 @@ class RowSampler:
 
     def sample_history(
         self, graph: Graph, code_peers: Indices, requests: Mapping[int, Request]
-    ) -> dict[int, list[Group]]:
-        """Return the groups of the last `HISTORY_SLOTS` for each peer of `requests`.
+    ) -> Export:
+        """Return the sample of the last `HISTORY_SLOTS` for each peer of `requests`.
 
         Their arrival times are unknown, so their ages count back from the latest timestamp.
         """
-        counts, samples = np.zeros(2 * HISTORY_SLOTS, np.int64), [np.zeros(0, np.int64)]
+        counts, samples = np.zeros(2 * HISTORY_SLOTS, np.int64), [np.zeros((3, 0), np.int64)]
         for rows in _iter_history(graph, code_peers):
             counts += np.bincount(2 * rows.ages + rows.directions, minlength=len(counts))
-            samples.append(_sample_rows(graph, rows, requests)[0])
+            samples.append(_sample_rows(graph, rows, requests, self._collectors))
         by_age, is_bulk = counts.reshape(-1, 2), np.zeros((HISTORY_SLOTS, 2), np.bool_)
         if len(ages := np.flatnonzero(by_age.any(axis=1))[::-1]):
             gaps = -np.diff(ages, prepend=ages[0] + 1)[:, None]
             is_bulk[ages], rates = self._find_bulk(by_age[ages], gaps, np.zeros((0, 2)))
             if not len(self._recent_rates):
                 self._recent_rates = rates
-        return _split_groups(np.concatenate(samples), is_bulk)
+        return _split_groups(np.concatenate(samples, axis=1), is_bulk)
 
     def sample_export(
         self,
@@ -125,16 +125,22 @@ class RowSampler:
         requests: Mapping[int, Request],
         start: int,
         gap: int,
+        row_kinds: RowKinds | None = None,
     ) -> Export:
-        """Return the sample of the rows from `start`, which came `gap` slots after the last."""
+        """Return the sample of the rows from `start`, which came `gap` slots after the last.
+
+        `row_kinds` is the result of `DataClock.add_rows` for them.
+        """
         rows = _select_rows(graph, code_peers, start, graph.snapshot_row_count)
+        if row_kinds:
+            is_old, is_moved = (each[rows.indices - start] for each in row_kinds)
+            rows = rows._replace(is_old=is_old).select_rows(~is_moved)
         is_bulk = np.zeros((1, 2), np.bool_)
         if len(rows.indices) and len(self._recent_rates):
             counts, gaps = np.bincount(rows.directions, minlength=2)[None], np.array([[gap]])
             is_bulk, self._recent_rates = self._find_bulk(counts, gaps, self._recent_rates)
-        samples, indices = _sample_rows(graph, rows, requests)
-        peers = np.flatnonzero(np.bincount(rows.peers)).tolist()
-        return Export(_split_groups(samples, is_bulk), indices[samples.argsort()], peers)
+        export = _split_groups(_sample_rows(graph, rows, requests, self._collectors), is_bulk)
+        return export._replace(peers=np.flatnonzero(np.bincount(rows.peers)).tolist())
 
     def _find_bulk(
         self, counts: Indices, gaps: Indices, earlier_rates: NDArray[np.float64]
@@ -159,12 +165,13 @@ def _select_rows(graph: Graph, code_peers: Indices, start: int, stop: int) -> _R
     offsets = np.flatnonzero((payers == NO_PEER) != (payees == NO_PEER))
     payers, payees = payers[offsets], payees[offsets]
     directions = (payers != NO_PEER).astype(np.int64)
-    return _Rows(start + offsets, np.maximum(payers, payees), directions, np.zeros_like(offsets))
+    ages, is_old = np.zeros_like(offsets), np.zeros(len(offsets), np.bool_)
+    return _Rows(start + offsets, np.maximum(payers, payees), directions, ages, is_old)
 
 
 def _iter_history(graph: Graph, code_peers: Indices) -> Iterator[_Rows]:
     """Yield the rows with a peer whose timestamps are in the last `HISTORY_SLOTS`, in chunks."""
-    if (latest_time := find_latest_time(graph, 0, 0.9995)) is None:
+    if (latest_time := find_latest_time(graph)) is None:
         return
     times = graph.get_column("timestamp")
     first_time = latest_time - (HISTORY_SLOTS - 1) * SLOT_SECONDS
@@ -172,25 +179,24 @@ def _iter_history(graph: Graph, code_peers: Indices) -> Iterator[_Rows]:
         stop = min(start + _CHUNK_ROW_COUNT, graph.snapshot_row_count)
         if (times[start:stop] > first_time).any():
             rows = _select_rows(graph, code_peers, start, stop)
-            is_recent = times[rows.indices] > first_time
-            rows = _Rows(*(column[is_recent] for column in rows))
+            rows = rows.select_rows(times[rows.indices] > first_time)
             ages = np.maximum(latest_time - times[rows.indices], 0) / SLOT_SECONDS
             yield rows._replace(ages=ages.astype(np.int64))
 
 
 def _sample_rows(
-    graph: Graph, rows: _Rows, requests: Mapping[int, Request]
-) -> tuple[Indices, Indices]:
-    """Return peer << 35 | age << 19 | key kind << 18 | direction << 17 | is repeat << 16 | hash
-    of the sampled `rows`, and their indices.
+    graph: Graph, rows: _Rows, requests: Mapping[int, Request], collectors: CollectorTable
+) -> Indices:
+    """Return three values of each of the sampled `rows`, with the shape [3, count]: peer << 35 |
+    age << 19 | key kind << 18 | direction << 17 | is repeat << 16 | hash, its index, and its payee.
 
     The hash and the sample are separate bits of a CBC-MAC of two blocks, which is a pseudorandom
     function: the two accounts or the reference, and then the amount and the key kind. The accounts
     are sorted, so that a reversal has the hash of its payment.
     """
-    samples, sampled_indices = [np.zeros(0, np.int64)], [np.zeros(0, np.int64)]
+    samples = [np.zeros((3, 0), np.int64)]
     if not len(rows.peers) or not requests:
-        return samples[0], samples[0]
+        return samples[0]
     order = np.argsort(rows.peers.astype(np.uint16), kind="stable")
     counts = np.bincount(rows.peers)
     is_requested = np.zeros((len(KEY_KINDS), len(counts)), np.bool_)
@@ -228,9 +234,11 @@ def _sample_rows(
         cells, hashes, indices = cells[is_sampled], hashes[is_sampled] & 0xFFFF, indices[is_sampled]
         transfers = graph.read_transfers(indices, ())
         is_repeat = find_repeats(cells, hashes, transfers.src, transfers.dst)
-        samples.append((cells << 1 | is_repeat) << 16 | hashes)
-        sampled_indices.append(indices)
-    return np.concatenate(samples), np.concatenate(sampled_indices)
+        payees = collectors.hash_accounts(graph.node_keys[transfers.dst])
+        is_repeat |= (cells & 1 == CREDIT) & collectors.find_collectors(payees)
+        is_repeat |= rows.is_old[selected[is_sampled]]
+        samples.append(np.stack(((cells << 1 | is_repeat) << 16 | hashes, indices, payees)))
+    return np.concatenate(samples, axis=1)
 
 
 def find_repeats(cells: Indices, hashes: Indices, *endpoints: NDArray[np.uint32]) -> BoolArray:
@@ -246,15 +254,15 @@ def find_repeats(cells: Indices, hashes: Indices, *endpoints: NDArray[np.uint32]
     return is_repeat
 
 
-def _split_groups(samples: Indices, is_bulk: BoolArray) -> dict[int, list[Group]]:
+def _split_groups(samples: Indices, is_bulk: BoolArray) -> Export:
     """Return `samples` of `_sample_rows` as groups by peer. `is_bulk` is by [age, direction]."""
     groups: dict[int, list[Group]] = defaultdict(list)
+    samples, indices, accounts = samples[:, samples[0].argsort()]
     if len(samples):
-        samples = np.sort(samples)
         cells, hashes, flags = samples >> 16, samples.astype("<u2").tobytes(), is_bulk.tolist()
         bounds = [0, *(np.flatnonzero(cells[1:] != cells[:-1]) + 1).tolist(), len(cells)]
         for cell, (start, stop) in zip(cells[bounds[:-1]].tolist(), pairwise(bounds), strict=True):
             age, kind, direction = cell >> 3 & 0xFFFF, cell >> 2 & 1, cell >> 1 & 1
             fields = flags[age][direction], bool(cell & 1), hashes[2 * start : 2 * stop]
             groups[cell >> 19].append(Group(age, kind, direction, *fields))
-    return groups
+    return Export(groups, indices, accounts.astype(np.uint32))

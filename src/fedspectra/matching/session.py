@@ -3,6 +3,7 @@
 from collections.abc import Container, Sequence
 
 import numpy as np
+from numpy.typing import NDArray
 
 from fedspectra.detection.matching_statistics import (
     ALARM_DEVIATION,
@@ -10,16 +11,18 @@ from fedspectra.detection.matching_statistics import (
     UNMATCHED_ROWS,
     UNRECORDED_ROWS,
 )
+from fedspectra.graph.matched_rows import MatchedRows
 from fedspectra.graph.transfers import RowsInParts, TransferPart, find_appended_start
 from fedspectra.graph.version import Graph
+from fedspectra.matching.clocks import DataClock, find_latest_time
 from fedspectra.matching.envelopes import Envelope
 from fedspectra.matching.exchange import Exchange
 from fedspectra.matching.history import KnownFaults
-from fedspectra.matching.ledger import OWN, PEER
+from fedspectra.matching.ledger import CREDIT, DEBIT, OWN, PEER
 from fedspectra.matching.matcher import Fault
 from fedspectra.matching.parameters import PARAMETERS, Parameters
 from fedspectra.matching.peers import Peer, PeerDirectory
-from fedspectra.matching.sampling import find_latest_time, list_key_kinds
+from fedspectra.matching.sampling import list_key_kinds
 from fedspectra.protocol.evidence import (
     SLOT_SECONDS,
     SLOTS_PER_DAY,
@@ -33,6 +36,7 @@ from fedspectra.protocol.manifest import Contributor
 
 _STATISTIC_NAMES = {OWN: UNMATCHED_ROWS, PEER: UNRECORDED_ROWS}
 _MAX_CLOCK_REGRESSION_SLOTS = 2
+_DEBIT_BIT = 4
 _MAX_EXCLUDED_SLOTS = 4 * SLOTS_PER_DAY
 
 
@@ -47,11 +51,9 @@ class MatchingSession:
         self._exchange: Exchange | None = None
         self._parts: tuple[TransferPart, ...] = ()
         self._conditions: object = None
-        self.extra_rows: RowsInParts | None = None
-        """The sampled rows that the fault of the last `assess_rows` has likely added."""
-        self._slot = 0
-        self._data_time = 0
-        """The timestamp of the latest rows."""
+        self.matched_rows: MatchedRows | None = None
+        """What the last `assess_rows` has found, if the bank has a fault or an incident."""
+        self._slot, self._clock = 0, DataClock(0, 0)
 
     def exchange_rows(
         self,
@@ -80,37 +82,47 @@ class MatchingSession:
         exchange, self._exchange = self._exchange, None
         if start is None or not key_kinds:
             return []
-        if conditions != self._conditions or slot < self._slot - _MAX_CLOCK_REGRESSION_SLOTS:
+        is_clock_reset = slot < self._slot - _MAX_CLOCK_REGRESSION_SLOTS
+        if conditions != self._conditions or is_clock_reset or self._clock.is_lost:
             exchange = None
-        if start < graph.snapshot_row_count:
-            self._data_time = int(find_latest_time(graph, start, 0.9) or self._data_time)
         if exchange is None:
             # Full exports would send a history each, so only an append starts an exchange.
             if self._parts == earlier_parts:
                 return []
             self._slot, self._conditions = slot, conditions
-            self._data_time = int(find_latest_time(graph, 0, 0.9995) or 0)
-            rates = _get_open_rates(incidents)
-            exchange = Exchange(self._directory, slot, rates, self._parameters)
-        self._slot = max(self._slot, slot)
+            self._clock = DataClock(find_latest_time(graph) or 0, slot)
+            faults = _list_open_faults(incidents, _get_cursor(entry))
+            exchange = Exchange(self._directory, graph, slot, faults, self._parameters)
+        self._slot = slot = max(self._slot, slot)
+        row_kinds = self._clock.add_rows(graph, start, slot, start < earlier_parts[-1].stop)
         known = self._describe_incidents(incidents)
-        results = exchange.exchange_rows(graph, start, self._slot, envelopes, known, deferred_names)
+        results = exchange.exchange_rows(
+            graph, start, row_kinds, slot, envelopes, known, deferred_names
+        )
         self._exchange = exchange
         return results
 
     def assess_rows(self, graph: Graph, entry: Contributor | None) -> dict[str, Evidence]:
         """Return the evidence by source. The arguments are those of the last `exchange_rows`."""
-        self.extra_rows = None
-        if not self._exchange or not (faults := self._exchange.matcher.assess_rows()):
+        self.matched_rows = None
+        if not self._exchange:
             return {}
-        if fault := faults.get(OWN):
-            positions = self._exchange.matcher.find_extra_rows(fault)
-            rows = np.sort(positions - np.uint32(self._exchange.expired_row_count % (1 << 32)))
-            self.extra_rows = RowsInParts(self._parts, rows[rows < graph.snapshot_row_count])
-        cursor = entry.cursors.get(MATCHING_SOURCE) if entry else None
-        if (token := _create_token(self._slot, faults, cursor)) is None:
+        matcher = self._exchange.matcher
+        faults = matcher.assess_rows()
+        if (fault := faults.get(OWN)) or (entry and entry.incidents):
+            extra = matcher.find_extra_rows(fault) if fault else np.zeros(0, np.uint32)
+            self.matched_rows = MatchedRows(
+                self._locate_rows(graph, extra), self._locate_rows(graph, matcher.find_late_rows())
+            )
+        cursor = _get_cursor(entry)
+        if not faults or (token := _create_token(self._slot, faults, cursor)) is None:
             return {}
         return {MATCHING_SOURCE: self._create_evidence(graph, faults, token, cursor)}
+
+    def _locate_rows(self, graph: Graph, positions: NDArray[np.uint32]) -> RowsInParts:
+        assert self._exchange is not None
+        rows = np.sort(positions - np.uint32(self._exchange.expired_row_count % (1 << 32)))
+        return RowsInParts(self._parts, rows[rows < graph.snapshot_row_count])
 
     def _describe_incidents(self, incidents: Sequence[Incident]) -> KnownFaults:
         periods, rates = [], {}
@@ -132,17 +144,22 @@ class MatchingSession:
         if incident.started_at is None:
             return range(0)
         first, last = (
-            self._slot + (time - self._data_time) // SLOT_SECONDS
-            for time in (incident.started_at, incident.ended_at or self._data_time)
+            self._slot + (time - self._clock.time) // SLOT_SECONDS
+            for time in (incident.started_at, incident.ended_at or self._clock.time)
         )
         return range(first) if incident.is_accepted else range(first, last + 1)
 
     def _create_evidence(
         self, graph: Graph, faults: dict[int, Fault | None], token: str, cursor: Cursor | None
     ) -> Evidence:
-        """Return the present slot's `faults` as the interval that follows `cursor`."""
+        """Return the present slot's `faults` as the interval that follows `cursor`.
+
+        More digits of a rate would reveal the row count.
+        """
         scores = {
-            _STATISTIC_NAMES[holder]: Score(ALARM_DEVIATION, rate=fault.rate, age=fault.age)
+            _STATISTIC_NAMES[holder]: Score(
+                ALARM_DEVIATION, rate=float(f"{fault.rate:.2g}"), age=fault.age
+            )
             if fault
             else Score(0.0)
             for holder, fault in faults.items()
@@ -153,8 +170,8 @@ class MatchingSession:
         interval = Interval(
             token=token,
             snapshot=graph.snapshot,
-            start_time=self._data_time - slot_count * SLOT_SECONDS,
-            end_time=self._data_time,
+            start_time=self._clock.time - slot_count * SLOT_SECONDS,
+            end_time=self._clock.time,
             scores=scores,
         )
         return Evidence(previous_token=cursor.token if cursor else None, intervals=(interval,))
@@ -163,13 +180,32 @@ class MatchingSession:
 def _create_token(slot: int, faults: dict[int, Fault | None], cursor: Cursor | None) -> str | None:
     """Return the token of `faults`, or None if `cursor` has counted the same verdict in `slot`.
 
-    A token is the slot, the number of its earlier verdicts, and the holders with a fault.
+    A token is the slot, the number of its earlier verdicts, and the bits of the holders with a
+    fault. `_DEBIT_BIT` records which rows must show its end, also after a restart.
     """
-    verdict = str(sum(1 << holder for holder, fault in faults.items() if fault))
+    bits = (
+        (1 | _DEBIT_BIT * (fault.direction == DEBIT)) << holder
+        for holder, fault in faults.items()
+        if fault
+    )
+    verdict = str(sum(bits))
     if cursor is None or not cursor.token.startswith(f"{slot}-"):
         return f"{slot}-0-{verdict}"
     _, count, earlier_verdict = cursor.token.split("-")
     return None if verdict == earlier_verdict else f"{slot}-{int(count) + 1}-{verdict}"
+
+
+def _get_cursor(entry: Contributor | None) -> Cursor | None:
+    return entry.cursors.get(MATCHING_SOURCE) if entry else None
+
+
+def _list_open_faults(incidents: Sequence[Incident], cursor: Cursor | None) -> dict[int, Fault]:
+    """Return, by holder, the open fault of `incidents`, as of the verdict of `cursor`."""
+    verdict = int(cursor.token.split("-")[-1]) if cursor else 0
+    return {
+        holder: Fault(rate, 0, DEBIT if verdict >> holder & _DEBIT_BIT else CREDIT)
+        for holder, rate in _get_open_rates(incidents).items()
+    }
 
 
 def _get_open_rates(incidents: Sequence[Incident]) -> dict[int, float]:

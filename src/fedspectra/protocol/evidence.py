@@ -27,6 +27,11 @@ DataTime = Annotated[int, Meta(ge=-MAX_DATA_TIME, le=MAX_DATA_TIME)]
 Name = Annotated[str, Meta(max_length=64)]
 
 
+def round_time(time: float) -> int:
+    """Round `time` to a slot. The second of a part's last row would tell the rate of rows."""
+    return SLOT_SECONDS * round(time / SLOT_SECONDS)
+
+
 class Score(Message, frozen=True, array_like=True, omit_defaults=True):
     """One statistic in one interval."""
 

@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import numpy as np
 
-from fedspectra.graph.transfers import RowsInParts
+from fedspectra.graph.matched_rows import MatchedRows
 from fedspectra.graph.version import Graph
 from fedspectra.repair.changes import Change, Repair, apply_changes
 from fedspectra.repair.rows import Reason, Selection, find_members
@@ -15,21 +15,24 @@ _MIN_GROWTH = 0.05
 
 
 def update_unmatched_rows(
-    repair: Repair, snapshot: Graph, found: RowsInParts, is_altered: bool
+    repair: Repair, snapshot: Graph, found: MatchedRows, is_altered: bool
 ) -> Repair | None:
-    """Return `repair` of `snapshot` with the rows that matching has `found`, if enough are new.
+    """Return `repair` of `snapshot` with the extra rows that matching has `found`, and without the
+    late ones. Return None if none is released, and few are new.
 
     Args:
         is_altered: Whether the bank also lacks rows. The rows are then true payments with a wrong
             field, and hiding those doubles the loss (journal/row-evidence.md).
     """
-    rows, selection = found.locate_rows(snapshot.transfer_parts), get_unmatched_rows(repair)
+    extra, late = (each.locate_rows(snapshot.transfer_parts) for each in found)
     reason, other_reason = _REASONS[::-1] if is_altered else _REASONS
-    earlier, others = selection[reason], selection[other_reason]
-    selection = {reason: np.union1d(earlier, rows), other_reason: np.setdiff1d(others, rows)}
-    changes = _merge_selection(repair, selection)
+    earlier, others = (get_unmatched_rows(repair)[each] for each in (reason, other_reason))
+    rows = np.union1d(earlier[~find_members(earlier, late)], extra)
+    other_rows = np.setdiff1d(others[~find_members(others, late)], extra)
+    changes = _merge_selection(repair, {reason: rows, other_reason: other_rows})
     count = sum(len(each.rows) for each in changes if each.reason == reason)
-    if count <= (1 + _MIN_GROWTH) * len(earlier):
+    is_released = len(other_rows) < len(others) or not find_members(earlier, rows).all()
+    if count <= (1 + _MIN_GROWTH) * len(earlier) and not is_released:
         return None
     return replace(repair, graph=apply_changes(snapshot, changes, None), changes=changes)
 

@@ -50,7 +50,7 @@ class BankFiles:
     def ingest_into(self, graphs):
         graphs.ingest_snapshot(self.source, self.create_version(0))
 
-    def update_repair(self, graphs, diagnosis=DUPLICATE_DIAGNOSIS, extra_rows=None):
+    def update_repair(self, graphs, diagnosis=DUPLICATE_DIAGNOSIS, matched_rows=None):
         """Run a new repairer for `diagnosis`, and return it."""
         current, directory = graphs.current, graphs.store.directory.parent
         config = ClientConfig(
@@ -58,7 +58,7 @@ class BankFiles:
         )
         update = Update(current.graph.version, {}, current.report, ValidationMetrics())
         repairer = Repairer(graphs, config)
-        repairer.update_repair(self.create_version(1, update, diagnosis), extra_rows)
+        repairer.update_repair(self.create_version(1, update, diagnosis), matched_rows)
         return repairer
 
     def append_part(self, replayed_row_count=0):

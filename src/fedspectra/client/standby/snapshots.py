@@ -15,6 +15,8 @@ from fedspectra.protocol.manifest import Contributor
 from fedspectra.protocol.signature import ScoreReport
 
 STANDBY_OFFSET = 1_000_000_000
+UNKNOWN_SNAPSHOT = 0
+"""The imported number of a snapshot that only the other client has."""
 _MAX_ID_COUNT = 64
 
 
@@ -85,7 +87,7 @@ class SnapshotNames:
 
         A snapshot of the other client gets the number 0 unless `graph` has its transfers.
         """
-        latest, graph_version = 0, entry.graph_version
+        latest, graph_version = UNKNOWN_SNAPSHOT, entry.graph_version
         if self.is_own_number(entry.snapshot):
             latest = entry.snapshot - self._offset
         elif graph and self._compute_shared_id(graph) == entry.snapshot_id:

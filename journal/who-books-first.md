@@ -1,0 +1,48 @@
+# Who books first, and each pair's lag
+
+## Problem
+On traffic that the project had never seen, matching raised 42 false alarms per 400 bank-days, most of them `unmatched_rows` from direct debits. Its main evidence is
+a credit without its debit, and no generator had a credit that comes first.
+
+## Traffic
+Two generators got that behaviour before the matcher changed:
+
+- `clearing_network:SEED:bank_count=40:stream_days=2:direct_debit_share=0.25:late_bank_share=0.2` has a few collectors per bank, lags of up to 2 hours, and late posting.
+- The external `mixed_rails` was patched so that two thirds of the banks credit their collectors at initiation or submission. Any business account can collect there,
+  beside its instant credits. The patch is not in the repository.
+
+## Decision
+- **Collectors are accounts.** An account whose credits have preceded their debits is no evidence, at the bank and, through the existing `is_repeat` flag, at its peers.
+  No message changes, so banks of 0.4 keep matching with upgraded ones.
+- **Unknown collectors** count once per account and 3 hours, and the bank's rate of new collectors is part of the expectation.
+- **A lag per pair and side** is the median of the latest samples of its prompt credits, relative to the other bank's watermark. The history gives the first sample.
+- **A credit can match for 5 days,** not 36 hours. A collision with an old credit is retracted when the true credit arrives.
+
+Rejected on paper, and not measured: a leading share in each pair's baseline, which would tolerate faults of up to the share of direct debits; and excluding all busy payees, who
+receive over a third of the ordinary credits.
+
+## Steps
+One run each, on tuning seeds. The steps are cumulative.
+
+| Step | `clearing_network:1-6`, whole detector: false alarms in 343 bank-days; caught and in time of 36 | `mixed_rails:1:scale=0.5`, matching alone: false alarms in 34 bank-days; caught of 14 |
+|---|---|---|
+| Release 0.4 | 16; 31; 25 | 11; 6 |
+| The four changes above | 5; 31; 23 | |
+| The test of the history expects the latest direct debits to be unmatched; a margin on lags | The 5 were at the start of seed 3, and none of those banks has a fault there now | 1; 5 |
+| 16-bit counts per account; the last day is not in the rate of new collectors | | 0; 4 |
+
+On `instant_rail:1:scale=0.5`, which has no direct debits, the third step caught the same 8 of 8 faults as 0.4, seven in the same step and one 8 steps later.
+A round's mean CPU time at the busiest bank rose from 13 to 17 ms, on a loaded machine.
+
+## What failed, and wrong guesses
+- **Letting old credits match exposed the test of the history.** Its usual share had included each weekend's expired direct debits, and so had excused the pending ones by accident.
+- **8-bit counts forgot a busy collector within a day,** because the history's last day has only its prompt matches.
+- **A lag without a margin** was one slot short, and all rows of that slot are unmatched. The lower third of the samples followed one hash collision, so it is the median.
+- **A lagging peer's credits passed for batches,** which hid a drop at the prompt bank.
+- **One row per account and 3 hours** ended an alarm of copies at a few accounts. The rule is off during an alarm.
+
+## Cost and open work
+Both faults that `mixed_rails` lost began in the history, at 5% and 10%, which pending direct debits can explain. A replay of the same accounts is flagged later: 10 steps for 1.
+
+Counts are unchanged. They had no false alarm on this traffic, whose largest banks have only 400 rows per step. So the reported `extra_rows` and `missing_credits` at large
+banks are not reproduced, and not fixed.

@@ -1,0 +1,98 @@
+"""The present on the clock of the bank's timestamps, and on the machine clock of a peer."""
+
+from collections import deque
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedspectra.arrays import BoolArray
+from fedspectra.graph.version import Graph
+from fedspectra.matching.ledger import WINDOW_SLOTS
+from fedspectra.protocol.evidence import DAY_SECONDS, SLOT_SECONDS, round_time
+
+_TIME_SAMPLE_SIZE = 1 << 16
+_WINDOW_SECONDS = WINDOW_SLOTS * SLOT_SECONDS
+_MAX_STALE_APPEND_COUNT = 12
+_START_ROW_COUNT = 64
+_MAX_TRANSIT_SLOTS = 2
+"""An envelope can take so long, so a smaller difference between two clocks is ignored."""
+_OFFSET_SAMPLE_COUNT = 8
+
+
+class RowKinds(NamedTuple):
+    """Which of some appended rows are not live."""
+
+    is_old: BoolArray
+    """The counterparty may no longer have its counterpart."""
+    is_moved: BoolArray
+    """It comes from the oldest parts, which have been merged."""
+
+
+def find_latest_time(graph: Graph) -> float | None:
+    """Return the time at which the rows of `graph` end, without those that are dated ahead."""
+    if not len(times := _sample_times(graph, 0, graph.snapshot_row_count)):
+        return None
+    lower, upper = np.quantile(times, (0.9, 0.95))
+    limit = upper + 4 * (upper - lower)
+    # The first rows after a weekend are as few, and as far ahead.
+    last = next((each for each in graph.transfer_parts[::-1] if each.stop > each.start), None)
+    if last and len(last_times := _sample_times(graph, last.start, last.stop)):
+        limit = max(limit, last_times[(len(last_times) - 1) // 2])
+    return _get_quantile(times[times <= limit + DAY_SECONDS], 0.9995)
+
+
+class DataClock:
+    """Follows the timestamps of the live rows of a stream, which is at `time` in `slot`."""
+
+    def __init__(self, time: float, slot: int) -> None:
+        self.time, self._slot, self._stale_append_count = round_time(time), slot, 0
+        """`time` is published, so it is rounded to a slot."""
+
+    @property
+    def is_lost(self) -> bool:
+        """Whether the appends have long had no row near `time`, so that it must be found again."""
+        return self._stale_append_count >= _MAX_STALE_APPEND_COUNT
+
+    def add_rows(self, graph: Graph, start: int, slot: int, has_expiries: bool) -> RowKinds:
+        """Advance with the rows of `graph` from `start`, which have arrived in `slot`.
+
+        The graph `has_expiries` if it has lost its oldest parts since the previous call.
+        """
+        times = graph.get_column("timestamp")[start : graph.snapshot_row_count]
+        is_old, is_moved = times < self.time - _WINDOW_SECONDS, np.zeros(len(times), np.bool_)
+        if has_expiries and len(first := _sample_times(graph, 0, min(start, _START_ROW_COUNT))):
+            is_moved = times < first[len(first) // 2]
+        limit = self.time + (slot - self._slot) * SLOT_SECONDS + _WINDOW_SECONDS
+        if len(live := times[(times <= limit) & ~(is_old | is_moved)]):
+            self.time = round_time(
+                _get_quantile(np.sort(live[:: len(live) // _TIME_SAMPLE_SIZE + 1]), 0.9)
+            )
+            self._slot, self._stale_append_count = slot, 0
+        elif np.isfinite(times).any():
+            self._stale_append_count += 1
+        return RowKinds(is_old, is_moved)
+
+
+class PeerClock:
+    """The slots by which the bank's machine clock is ahead of one peer's."""
+
+    def __init__(self) -> None:
+        self._samples: deque[int] = deque(maxlen=_OFFSET_SAMPLE_COUNT)
+
+    def estimate_offset(self, slot: int, peer_slot: int) -> int:
+        """Return the offset, given that the peer's envelope of `peer_slot` has come in `slot`."""
+        self._samples.append(slot - peer_slot)
+        offset = min(self._samples)
+        return offset if abs(offset) > _MAX_TRANSIT_SLOTS else 0
+
+
+def _sample_times(graph: Graph, start: int, stop: int) -> NDArray[np.float64]:
+    """Return a sorted sample of the timestamps of the rows `start:stop`."""
+    times = graph.get_column("timestamp")[start:stop]
+    times = times[:: len(times) // _TIME_SAMPLE_SIZE + 1]
+    return np.sort(times[np.isfinite(times)])
+
+
+def _get_quantile(sorted_times: NDArray[np.float64], share: float) -> float:
+    return float(sorted_times[int(share * (len(sorted_times) - 1))])

@@ -1,0 +1,134 @@
+"""By how much each bank of a pair exports the pair's rows later than its watermark says.
+
+A watermark follows all of a bank's counterparties, so it is ahead for one that exports sooner.
+"""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedspectra.arrays import BoolArray
+from fedspectra.kernels.compilation import compile_kernel
+from fedspectra.matching.ledger import CREDIT, OWN, PROMPT_SLOTS, WINDOW_SLOTS, Records
+
+_SAMPLE_COUNT, _MAX_EXPORT_SAMPLES = 7, 3
+"""A pair's lag is the median of its latest samples, of which one export gives only a few."""
+_MARGIN_SLOTS = 2
+"""A longer lag is known only to so many slots, and all rows within it are unmatched."""
+_NO_SAMPLE = 1 << 30
+_SPREAD_SLOTS = 4
+"""An export spreads the rows of one time over so many slots."""
+_PRIOR_ROWS, _MAX_PAIR_ROWS = 10, 400
+
+
+class PairLags:
+    """Learns each pair's lag from its credits, whose debits would otherwise arrive no later."""
+
+    def __init__(self) -> None:
+        self._samples = np.full((2, 1, _SAMPLE_COUNT), _NO_SAMPLE)
+        self.lags = np.zeros((2, 1), np.int64)
+        """By [holder, peer]: the slots after the other bank's watermark in which rows get due."""
+        self._late_counts = np.zeros((1, 1 + _SPREAD_SLOTS))
+        """By peer: decaying counts of the own credits, and of those 0, 1... slots after the lag."""
+
+    def replace_peer(self, peer: int, offset: int) -> None:
+        """Start again with `peer`, whose history has the same rows `offset` slots later."""
+        if (added_count := peer + 1 - len(self._late_counts)) > 0:
+            padding = (0, 0), (0, added_count), (0, 0)
+            self._samples = np.pad(self._samples, padding, constant_values=_NO_SAMPLE)
+            self.lags = np.pad(self.lags, padding[:2])
+            self._late_counts = np.pad(self._late_counts, padding[1:])
+        self._samples[:, peer] = _NO_SAMPLE
+        self._samples[:, peer, 0] = lags = np.maximum((offset, -offset), 0)
+        self.lags[:, peer] = lags + _MARGIN_SLOTS * (lags > _MARGIN_SLOTS)
+
+    def record_matches(
+        self,
+        rows: Records,
+        added: Records,
+        matches: Records,
+        is_collector: BoolArray,
+        watermarks: NDArray[np.int64],
+    ) -> BoolArray:
+        """Record that the ledger of `rows` got `added`, which resulted in `matches`.
+
+        Return whether each match is an own credit that preceded its debit by more than the lag.
+
+        Args:
+            is_collector: By match: whether its own row's account is a known collector.
+            watermarks: By [holder, peer]: that of the other bank, before `added`.
+        """
+        _count_late_credits(
+            rows, added, matches, watermarks[OWN] - self.lags[OWN], self._late_counts
+        )
+        return _add_samples(rows, matches, is_collector, watermarks, self._samples, self.lags)
+
+    def compute_late_shares(self) -> NDArray[np.float64]:
+        """Return the share of the own credits that are still late, by [peer, slots since due].
+
+        A peer reports a mean over its counterparties, which is too low for a prompt one.
+        """
+        counts = self._late_counts
+        counts = counts + _PRIOR_ROWS * counts.sum(0) / (counts[:, 0].sum() + 1)
+        return np.asarray(counts[:, 1:] / (counts[:, :1] + 1))
+
+
+@compile_kernel
+def _add_samples(
+    rows: Records,
+    matches: Records,
+    is_collector: BoolArray,
+    watermarks: NDArray[np.int64],
+    samples: NDArray[np.int64],
+    lags: NDArray[np.int64],
+) -> BoolArray:
+    """The loop of `PairLags.record_matches`, which updates `samples` and `lags`."""
+    is_leading, keys, key_count = (
+        np.zeros(len(matches), np.bool_),
+        np.empty(len(matches), np.int64),
+        0,
+    )
+    for index, match in enumerate(matches):
+        peer, holder = match["peer"], int(match["own_direction"] != CREDIT)
+        credit_slot = match["own_slot"] if holder == OWN else match["peer_slot"]
+        lead = match["own_slot"] + match["peer_slot"] - 2 * credit_slot
+        lateness = max(watermarks[holder, peer] - credit_slot + 1, 0) * (lead > 0)
+        is_leading[index] = holder == OWN and lateness > lags[holder, peer] + PROMPT_SLOTS
+        is_repeat = match["earlier_row"] >= 0 and rows[match["earlier_row"]]["is_repeat"]
+        # Batch credits follow their debits, and collections precede them, whatever the lag is.
+        is_collection = is_collector[index] if holder == OWN else False
+        if -PROMPT_SLOTS <= lead < WINDOW_SLOTS and not (is_repeat or is_collection):
+            keys[key_count] = (np.int64(peer) * 2 + holder) << 32 | lateness
+            key_count += 1
+    keys, stop = np.sort(keys[:key_count]), 0
+    while stop < key_count:
+        start, pair = stop, keys[stop] >> 32
+        while stop < key_count and keys[stop] >> 32 == pair:
+            stop += 1
+        latest, count = samples[pair & 1, pair >> 1], min(stop - start, _MAX_EXPORT_SAMPLES)
+        for index in range(_SAMPLE_COUNT - 1, -1, -1):
+            quartile = keys[start + (stop - start) // 4] & 0xFFFFFFFF
+            latest[index] = latest[index - count] if index >= count else quartile
+        lag = np.sort(latest)[np.count_nonzero(latest != _NO_SAMPLE) // 2]
+        lags[pair & 1, pair >> 1] = lag + _MARGIN_SLOTS * (lag > _MARGIN_SLOTS)
+    return is_leading
+
+
+@compile_kernel
+def _count_late_credits(
+    rows: Records,
+    added: Records,
+    matches: Records,
+    due_slots: NDArray[np.int64],
+    counts: NDArray[np.float64],
+) -> None:
+    for row in added:
+        if row["holder"] == OWN and row["direction"] == CREDIT and not row["is_bulk"]:
+            counts[row["peer"], 0] += 1
+            if counts[row["peer"], 0] > _MAX_PAIR_ROWS:
+                counts[row["peer"]] /= 2
+    for match in matches:
+        if match["earlier_row"] >= 0 and match["own_slot"] < match["peer_slot"]:
+            row = rows[match["earlier_row"]]
+            age = due_slots[row["peer"]] - row["slot"]
+            if row["direction"] == CREDIT and not row["is_bulk"] and 0 <= age < _SPREAD_SLOTS:
+                counts[row["peer"], 1 : 2 + age] += 1

@@ -1,0 +1,37 @@
+"""Only rows that match again close an incident, whatever else happens during the fault."""
+
+import polars as pl
+import pytest
+
+from fedspectra.coordinator.mailbox import Mailbox
+from tests.support.matching import BANK_IDS, Consortium, create_payments, select_faulty
+
+STEP = pl.col("step")
+EVENT_STEP, PAUSE_STEP_COUNT = 45, 450
+FAULTS = {
+    "weak_alteration": lambda last: (
+        lambda rows: rows.with_columns(pl.col("amount") + select_faulty(0.05, 10, last))
+    ),
+    "lost_credits": lambda last: (
+        lambda rows: rows.remove(select_faulty(0.3, 10, last) & (pl.col("dst_bank") == "banka"))
+    ),
+}
+
+
+@pytest.mark.parametrize("fault", FAULTS)
+@pytest.mark.parametrize("event", ["restart", "peer_restarts", "new_mailbox", "weekend"])
+def test_incident_stays_open_until_its_fault_ends(event, fault):
+    pause = PAUSE_STEP_COUNT * (event == "weekend")
+    delay = pause * (STEP > EVENT_STEP)
+    payments = create_payments(4, 150, 110).with_columns(
+        pl.col("timestamp") + 300 * delay, STEP + delay
+    )
+    consortium = Consortium({"banka": FAULTS[fault](70 + pause)}, payments).run_steps(EVENT_STEP)
+    assert consortium.get_incidents().keys() == {"banka"}
+    for name in {"restart": BANK_IDS[:1], "peer_restarts": BANK_IDS[1:4]}.get(event, ()):
+        consortium.network.restart_bank(name)
+    if event == "new_mailbox":
+        consortium.network.mailbox = Mailbox()
+    consortium.run_steps(EVENT_STEP + pause, stride=3).run_steps(110 + pause)
+    ((incident,),) = consortium.get_incidents().values()
+    assert incident.closed_version > 70 + pause
