@@ -64,7 +64,7 @@ def test_revoked_bank_neither_gets_nor_sends_an_item():
     byte_count = banks.mailbox.byte_count
     assert banks.send_request("b", Item("a", b"after")).items == []
     assert banks.send_request("a", Item("b", b"after")).items == []
-    assert banks.mailbox.byte_count == byte_count
+    assert banks.mailbox.byte_count == byte_count - Item("a", b"before").byte_count
 
 
 def test_members_are_listed_again_only_when_their_codes_change():
@@ -95,8 +95,9 @@ def test_reused_code_leaves_its_former_owner_in_the_same_reply(enrollment, expec
 def test_items_of_a_revoked_key_are_not_delivered_after_readmission():
     banks = Banks()
     banks.send_request("b", Item("a", b"old key"))
+    banks.send_request("a", Item("b", b"for the old key"))
     banks.enrollments["b"] = Enrollment(1, "new key")
-    banks.send_request("b", Item("a", b"new key"))
+    assert banks.send_request("b", Item("a", b"new key")).items == []
     assert banks.send_request("a").items == [Item("b", b"new key")]
 
 

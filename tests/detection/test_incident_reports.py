@@ -5,7 +5,7 @@ import pytest
 
 from fedspectra.coordinator.incidents.log import find_changed_reports
 from fedspectra.detection.incident_reports import create_reports, format_report
-from fedspectra.detection.incidents import Finding, update_incidents
+from fedspectra.detection.incidents import Finding, create_alarm, update_incidents
 from tests.support.signature.stream.corrections import FAULTY_STEPS, replace_parts, run_fault
 from tests.support.weighting.readmission import send_slots
 from tests.support.weighting.rounds import Consortium
@@ -38,3 +38,12 @@ def test_drop_is_fixed_only_once_its_rows_are_back(tmp_path):
     assert "still need a backfill" in format_report(*reports.values())
     replace_parts(bank, FAULTY_STEPS)
     assert update_reports(bank.run_steps(2)[-1]) == ["fixed"]
+
+
+def test_incidents_of_one_version_without_onsets_have_different_ids():
+    incidents = ()
+    for kind in ("duplicate", "phantom"):
+        incidents = update_incidents(incidents, [], 5, None)
+        incidents = update_incidents(incidents, [create_alarm(kind, kind, 1.0, 1)], 5, None)
+    entry = msgspec.structs.replace(send_slots(Consortium(0), 5, True), incidents=incidents)
+    assert len({each.incident_id for each in create_reports(entry, 0)}) == 2

@@ -15,7 +15,8 @@ FAULTS = {
 
 
 class Consortium:
-    def __init__(self, others=HEALTHY):
+    def __init__(self, others=HEALTHY, other_ids="bcd"):
+        self.other_ids = other_ids
         self.state, self.version, self.others = create_initial_state(), 0, others
 
     def run_rounds(self, count, direction=HEALTHY, accepted=(), **fields):
@@ -25,7 +26,7 @@ class Consortium:
             own = {"base_version": self.version, "direction": direction} | fields
             contributions = [create_contribution("a", **own)] + [
                 create_contribution(key, base_version=self.version, direction=self.others)
-                for key in "bcd"
+                for key in self.other_ids
             ]
             weights = weigh_round(
                 contributions, self.state, create_policy(), self.version, accepted
@@ -91,3 +92,12 @@ def test_reported_columns_flag_the_bank_except_in_an_update_from_before_an_accep
     assert not consortium.run_rounds(1, base_version=1, has_faulty_columns=True)[0].flagged
     assert consortium.run_rounds(1, has_faulty_columns=True)[0].flagged
     assert not consortium.run_rounds(1)[0].flagged
+
+
+@pytest.mark.parametrize("name", FAULTS)
+def test_incident_of_one_of_three_banks_lasts_as_long_as_its_fault(name):
+    consortium = Consortium(other_ids="bc")
+    consortium.run_rounds(3)
+    (incident,) = consortium.run_rounds(30, FAULTS[name])[-1].incidents
+    assert incident.is_open
+    assert not consortium.run_rounds(5)[-1].flagged

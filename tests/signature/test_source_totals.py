@@ -169,3 +169,43 @@ def test_feed_with_clearing_delays_may_be_later_than_ever_before():
 
 def test_shuffled_history_is_not_taken_for_late_rows():
     assert Bank().run_steps(ROWS.sort("draw").remove(IS_FAULTY), TOTALS)
+
+
+IS_DROPPED = STEP.ge(10) & (pl.col("draw") < 0.1)
+
+
+def test_backfill_of_the_first_slot_closes_no_incident():
+    backfill = ROWS.filter(IS_DROPPED & STEP.eq(10)).with_columns(step=pl.lit(31, pl.Int64))
+    rows = ROWS.remove(IS_DROPPED).with_columns(step=STEP + STEP.eq(31))
+    (incident,) = Bank().run_steps(pl.concat([rows, backfill]), TOTALS)
+    assert incident.is_open
+
+
+def test_restart_closes_no_incident_whose_first_periods_were_corrected():
+    bank, rows = Bank(), ROWS.remove(IS_DROPPED & STEP.ge(25))
+    bank.run_steps(ROWS.remove(IS_DROPPED), TOTALS, range(40))
+    bank.checker = SourceTotalsChecker(1500)
+    (incident,) = bank.run_steps(rows, TOTALS, range(40, 73))
+    assert incident.is_open
+
+
+WEEK_ROWS = pl.concat(
+    [create_rows(0).with_columns(pl.col("timestamp") - 86_400 * day) for day in range(6, 0, -1)]
+    + [create_rows(170)]
+)
+
+
+@pytest.mark.parametrize("lost_share", [0, 0.3])
+def test_source_that_begins_to_deliver_hourly_becomes_routine_but_hides_no_drop(lost_share):
+    is_late = STEP.ge(1) & (pl.col("draw") < 0.1)
+    rows = WEEK_ROWS.remove(STEP.ge(1) & (pl.col("draw") > 1 - lost_share))
+    rows = rows.with_columns(step=pl.when(is_late).then((STEP + 23) // 12 * 12).otherwise(STEP))
+    (incident,) = Bank().run_steps(rows, create_totals(WEEK_ROWS), range(100))
+    assert incident.is_open == bool(lost_share)
+
+
+def test_one_backlog_hides_no_later_drop():
+    rows = WEEK_ROWS.remove(STEP.ge(130) & (pl.col("draw") < 0.2))
+    rows = rows.with_columns(step=pl.when(STEP.is_between(5, 100)).then(103).otherwise(STEP))
+    (incident,) = Bank().run_steps(rows, create_totals(WEEK_ROWS), [*range(5), *range(101, 165)])
+    assert incident.started_at >= START + 300 * 126

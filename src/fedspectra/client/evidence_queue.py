@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 import msgspec
 
+from fedspectra.detection.acceptance import find_accepted_version
 from fedspectra.graph.transfers import TransferPart, find_appended_start
 from fedspectra.protocol.evidence import MAX_INTERVAL_COUNT, Cursor, Evidence, Interval
 from fedspectra.protocol.manifest import Contributor
@@ -130,6 +131,4 @@ class EvidenceQueue:
 
 
 def _find_acceptance(entry: Contributor | None) -> int:
-    """Return the version of the bank's latest accepted baseline, or 0."""
-    incidents = entry.incidents if entry else ()
-    return max((each.closed_version or 0 for each in incidents if each.is_accepted), default=0)
+    return find_accepted_version(entry.incidents if entry else ())

@@ -78,11 +78,11 @@ class Mailbox:
         """
         if (enrollment := enrollments.get(bank)) is None or enrollment.revoked:
             return MailboxReply(cursor=request.cursor)
-        if request.reads_note:
-            return MailboxReply(cursor=request.cursor, note=self._notes.get(bank))
-        if request.note is not None:
-            self._notes[bank] = request.note
         member = self._members.get(bank)
+        if request.reads_note:
+            if member:
+                self._register_member(bank, enrollment)
+            return MailboxReply(cursor=request.cursor, note=self._notes.get(bank))
         is_changed = member is None or member.enrollment is not enrollment
         # A code that passes to this bank must leave its former owner in the same reply.
         if now >= self._next_refresh_time or (
@@ -92,6 +92,8 @@ class Mailbox:
             for name in self._members.keys() & enrollments.keys():
                 self._register_member(name, enrollments[name])
         member = self._register_member(bank, enrollment)
+        if request.note is not None:
+            self._notes[bank] = request.note
         cursor = request.cursor if request.cursor.mailbox_id == self._id else MailboxCursor()
         while self._expiries and self._expiries[0][0] <= now:
             last_serial = self._expiries.popleft()[1]
@@ -128,6 +130,8 @@ class Mailbox:
             return member
         if enrollment.revoked or (former and former.key_digest != enrollment.key_digest):
             member.first_serial = self._serial + 1
+            self._remove_items(member, self._serial)
+            self._notes.pop(bank, None)
         member.enrollment = enrollment
         codes = () if enrollment.revoked else tuple(sorted(enrollment.list_codes(bank)))
         if member.codes != codes:

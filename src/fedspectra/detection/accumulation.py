@@ -143,6 +143,7 @@ def list_findings(bank: BankState, context: RoundContext) -> list[Finding]:
             evidence={name: round(accumulator.deviation_sum / accumulator.slot_count, 1)},
             first_snapshot=accumulator.first_snapshot,
             started_at=accumulator.started_at,
+            recovered_at=accumulator.recovered_at if accumulator.recovery else None,
         )
         findings.append(finding)
     return findings

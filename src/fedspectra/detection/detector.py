@@ -10,6 +10,7 @@ from typing import ClassVar
 
 from msgspec.structs import replace
 
+from fedspectra.detection.acceptance import find_accepted_version, remove_accepted_scores
 from fedspectra.detection.accumulation import (
     RoundContext,
     add_evidence,
@@ -85,7 +86,7 @@ class Detector:
         banks = [self._copy_bank(each.client_id, accepted_baselines) for each in contributions]
         signatures, context = self._signatures, self._context
         contributions = [
-            _remove_accepted_scores(each, bank.incidents, context.version)
+            _remove_accepted_scores(each, bank.incidents)
             for each, bank in zip(contributions, banks, strict=True)
         ]
         for bank, contribution in zip(banks, contributions, strict=True):
@@ -198,20 +199,16 @@ def _observe_feed(
 
 
 def _remove_accepted_scores(
-    contribution: Contribution, incidents: Sequence[Incident], version: int
+    contribution: Contribution, incidents: Sequence[Incident]
 ) -> Contribution:
-    """Return `contribution` to `version` without the scores that predate an acceptance.
+    """Return `contribution` without the scores against a baseline that has since been replaced.
 
-    They compare with the former baseline, and would open the accepted incident again. The bank
-    learns of an acceptance from its base version.
+    The bank learns of an acceptance from its base version.
     """
-    accepted_version = max(
-        (each.closed_version or 0 for each in incidents if each.is_accepted), default=0
-    )
-    if accepted_version <= contribution.base_version:
+    if find_accepted_version(incidents) <= contribution.base_version:
         return contribution
     evidence = {
-        source: replace(each, intervals=tuple(replace(i, scores={}) for i in each.intervals))
+        source: replace(each, intervals=remove_accepted_scores(each.intervals, incidents))
         for source, each in contribution.evidence.items()
     }
     return replace(contribution, evidence=evidence)

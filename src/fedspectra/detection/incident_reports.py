@@ -31,7 +31,10 @@ def _create_report(entry: Contributor, incident: Incident, current_time: float) 
     evidence = sorted(incident.evidence.items(), key=lambda item: -abs(item[1]))
     disagreement = describe_disagreement(incident, entry.counterparty_counts)
     first_onset = None if incident.has_revised_onset else incident.started_at
-    digest = compute_digest(f"{incident.opened_version} {first_onset}".encode())
+    key = f"{incident.opened_version} {first_onset}"
+    if incident.opening_index and first_onset is None:
+        key += f" {incident.opening_index}"
+    digest = compute_digest(key.encode())
     return IncidentReport(
         incident_id=f"{entry.client_id}-{digest[:8]}",
         bank_id=entry.client_id,

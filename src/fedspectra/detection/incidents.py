@@ -14,6 +14,8 @@ MAX_INCIDENT_COUNT = 64
 """A bank's record keeps this many, or two a day for a month. Trust follows only these."""
 MAX_REVOCATION_GAP = 3600
 """Seconds of rows within which a change continues an incident that a revocation has closed."""
+_MIN_FAULT_GAP = 900
+"""Seconds after a fault's end from which an alarm of another kind belongs to another fault."""
 KIND_PRECEDENCE: tuple[FaultKind, ...] = (
     "swapped",
     "amount_scale",
@@ -27,6 +29,8 @@ KIND_PRECEDENCE: tuple[FaultKind, ...] = (
     "update",
 )
 """Each kind can also move the statistics of later ones: swapped rows are unknown pairs too."""
+SIDE_EFFECT_KINDS: tuple[FaultKind, ...] = ("phantom", "drop", "stale")
+"""Most faults of the rows also move the statistics of these."""
 ACCOUNT_KINDS: tuple[FaultKind, ...] = ("features", "labels", "update")
 """The faults that are not in the transfers."""
 
@@ -47,6 +51,8 @@ class Finding(NamedTuple):
     evidence: dict[str, float]
     first_snapshot: int
     started_at: int | None = None
+    recovered_at: int | None = None
+    """While it `is_recovering`: the time since which the fault has been absent."""
 
 
 def create_alarm(name: str, kind: FaultKind, level: float, first_snapshot: int) -> Finding:
@@ -118,7 +124,7 @@ def update_incidents(
     """
     alarms = [finding for finding in findings if finding.is_alarmed]
     current = get_open_incident(incidents)
-    if current and _has_fault_ended(current, alarms):
+    if current and _has_fault_ended(current, alarms, recovered_at):
         ended_at = data_time if recovered_at is None else recovered_at
         if ended_at is not None and current.started_at is not None:
             ended_at = max(ended_at, current.started_at)
@@ -147,6 +153,7 @@ def update_incidents(
             evidence=evidence,
             first_snapshot=cause.first_snapshot,
             opened_version=version,
+            opening_index=sum(each.opened_version == version for each in incidents),
             started_at=started_at,
             detected_at=data_time,
         )
@@ -166,7 +173,9 @@ def update_incidents(
         for alarm in _select_row_alarms(alarms)
         if not alarm.is_recovering
     )
-    kind = cause.kind if has_new_alarm else current.kind
+    own_alarms = [alarm for alarm in alarms if alarm.kind == current.kind]
+    is_later_fault = own_alarms and all(_starts_after(cause, i.recovered_at) for i in own_alarms)
+    kind = cause.kind if has_new_alarm and not is_later_fault else current.kind
     rate = cause.rate if cause.kind == kind and not cause.is_recovering else current.rate
     updated = replace(current, kind=kind, rate=rate, evidence=current.evidence | evidence)
     return (*incidents[:-1], updated)
@@ -252,15 +261,27 @@ def _evict_incident(incidents: tuple[Incident, ...]) -> tuple[Incident, ...]:
     return incidents[:oldest] + incidents[oldest + 1 :]
 
 
-def _has_fault_ended(incident: Incident, alarms: Sequence[Finding]) -> bool:
-    """Return whether the open `incident` has no alarm left, or only those of a separate fault."""
+def _starts_after(alarm: Finding, end_time: int | None) -> bool:
+    """Return whether `alarm` starts so long after `end_time` that it is no side effect."""
+    if alarm.started_at is None or end_time is None:
+        return False
+    return alarm.started_at >= end_time + _MIN_FAULT_GAP
+
+
+def _has_fault_ended(
+    incident: Incident, alarms: Sequence[Finding], recovered_at: int | None
+) -> bool:
+    """Return whether the open `incident` has no alarm left, or only those of a separate fault.
+
+    `recovered_at` is the end of the alarms that have just ended.
+    """
     if any(alarm.kind == incident.kind for alarm in alarms):
         return False
     if all(alarm.kind in ACCOUNT_KINDS for alarm in alarms):
         return True
     cause = _select_cause(alarms)
-    # Most faults of the rows also move the statistics of phantoms and drops.
-    is_separate = cause.kind not in ("phantom", "drop", "stale") or incident.kind == "amount_scale"
+    is_separate = cause.kind not in SIDE_EFFECT_KINDS or incident.kind == "amount_scale"
+    is_separate |= cause.kind != "stale" and _starts_after(cause, recovered_at)
     is_lasting = cause.evidence.keys() <= incident.evidence.keys() and not cause.is_recovering
     has_onset = cause.started_at is not None
     return is_separate and is_lasting and has_onset and incident.kind not in ACCOUNT_KINDS

@@ -17,6 +17,7 @@ from fedspectra.detection.incidents import Finding, get_open_incident
 from fedspectra.detection.matching_statistics import MATCHING_SOURCE
 from fedspectra.detection.parameters import PARAMETERS
 from fedspectra.detection.reconciliation.statistics import RECONCILIATION_SOURCES
+from fedspectra.detection.source_statistics import SOURCE_SURPLUS
 from fedspectra.detection.state import BankState
 from fedspectra.detection.statistics import STATISTICS
 from fedspectra.detection.updates import UpdateDetector, accept_updates
@@ -75,12 +76,13 @@ class SignatureDetector:
 def _has_alarm_of_other_kind(bank: BankState) -> bool:
     """Return whether `bank` has a fault besides the kind of its incident, which alone it repairs.
 
-    Reconciliation and matching count copies as extra rows too, so that alarm is no second fault.
+    The comparisons count copies as extra rows too, so that alarm is no second fault.
     """
     incident = get_open_incident(bank.incidents)
     alarmed = [STATISTICS[name] for name, each in bank.accumulators.items() if each.is_alarmed]
     return incident is not None and any(
         each.kind != incident.kind
+        and each is not SOURCE_SURPLUS
         and not (
             each.kind == "phantom" and each.source in (*RECONCILIATION_SOURCES, MATCHING_SOURCE)
         )

@@ -47,8 +47,9 @@ class UpdateDetector:
         self._threshold = self._limits.threshold * threshold_factor
         means = [each.means for each in records if each.means and not each.alarms]
         self._medians: UpdateMeans | None = None
-        if len(means) >= self._limits.min_bank_count:
+        if means:
             self._medians = UpdateMeans(*map(statistics.median, zip(*means, strict=True)))
+        self._can_raise_alarms = len(means) >= self._limits.min_bank_count
 
     def assess_update(
         self, record: UpdateRecord, contribution: Contribution
@@ -68,9 +69,14 @@ class UpdateDetector:
         alignment = direction.restoring + limits.decay_weight * direction.decay
         values = UpdateMeans(alignment, direction.overlap, direction.size)
         totals, alarms = {}, []
-        for name, evidence in zip(
-            UPDATE_MEANINGS, self._weigh_evidence(values, direction), strict=True
-        ):
+        # Too few banks raise no alarm, but any healthy one shows whether an alarm has ended.
+        neutral = self._weigh_evidence(values, direction, UpdateMeans(0.0, 0.0, direction.size))
+        weighed = self._medians and self._weigh_evidence(values, direction, self._medians)
+        for index, name in enumerate(UPDATE_MEANINGS):
+            if name in record.alarms:
+                evidence = weighed[index] if weighed else limits.drift
+            else:
+                evidence = (weighed if weighed and self._can_raise_alarms else neutral)[index]
             total = round(record.totals.get(name, 0.0) + evidence - limits.drift, 3)
             if total > 0 and name not in record.accepted_names:
                 totals[name] = min(total, self._threshold)
@@ -87,12 +93,14 @@ class UpdateDetector:
             accepted_names=record.accepted_names,
         )
 
-    def _weigh_evidence(self, values: UpdateMeans, direction: Direction) -> tuple[float, ...]:
+    def _weigh_evidence(
+        self, values: UpdateMeans, direction: Direction, medians: UpdateMeans
+    ) -> tuple[float, ...]:
         """Return from -1 to 2 for each of `UPDATE_MEANINGS`: how far the update shows that fault.
 
         A test whose median is too near 0 to tell a fault from a healthy bank finds none.
         """
-        limits, medians = self._limits, self._medians or UpdateMeans(0.0, 0.0, direction.size)
+        limits = self._limits
         reversal = -2 * values.alignment / max(medians.alignment, limits.min_alignment)
         # A bank with a new pattern pulls the model along too, but its weights still decay.
         can_reverse = medians.alignment >= limits.min_alignment and direction.decay <= 0

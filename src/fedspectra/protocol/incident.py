@@ -17,6 +17,8 @@ class Incident(Message, frozen=True, kw_only=True, omit_defaults=True):
     """Mean deviation of each statistic that showed the fault."""
     first_snapshot: int
     opened_version: int
+    opening_index: int = 0
+    """The number of the bank's incidents that `opened_version` had opened before this one."""
     closed_version: int | None = None
     started_at: int | None = None
     """Estimated onset."""

@@ -15,7 +15,7 @@ from fedspectra.protocol.policy import Policy
 from fedspectra.protocol.signature import CounterpartyCounts, Diagnosis, Signature, TableName
 
 MANIFEST_FORMAT_VERSION = 3
-WEIGHTING_RULES = 4
+WEIGHTING_RULES = 5
 """Raise this whenever the same scores would give other decisions, weights or detector state."""
 
 VersionOrigin = Literal["initial", "training", "rollback", "restore", "model_change"]

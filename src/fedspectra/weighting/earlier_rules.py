@@ -1,4 +1,4 @@
-"""Checks a version of weighting rules 1 to 3 from its recorded suspicions onward."""
+"""Checks a version of weighting rules 1 to 4 from its recorded suspicions onward."""
 
 import math
 import statistics
@@ -13,7 +13,7 @@ from fedspectra.protocol.manifest import Contributor, Manifest
 from fedspectra.protocol.policy import WeightingPolicy
 from fedspectra.weighting.limits import compute_clip_bound, compute_sizes
 
-EARLIER_RULES_COMMITS = {1: "6a1ceb8", 2: "09fe4e6", 3: "ff29922"}
+EARLIER_RULES_COMMITS = {1: "6a1ceb8", 2: "09fe4e6", 3: "ff29922", 4: "e08632d"}
 """By rules: the commit whose `verify` also recomputes their suspicions."""
 
 _MIN_DIP_TRUST = 0.25
@@ -84,7 +84,7 @@ class EarlierRulesChecker:
 
 
 def _compute_recorded_clip_bound(manifest: Manifest, parent_state: bytes) -> float:
-    """Return the clip bound of rules 2 and 3, from the norms in `parent_state`."""
+    """Return the clip bound of rules 2 to 4, from the norms in `parent_state`."""
     norms = [
         bank.update_norm
         for client_id, bank in decode_state(parent_state).banks.items()
@@ -104,7 +104,7 @@ def _check_recorded_banks(manifest: Manifest, state: bytes) -> Iterator[str]:
 
 
 def _has_trust_of_its_incidents(entry: Contributor, settings: WeightingPolicy) -> bool:
-    """Return whether rules 2 and 3 allow the flag and the trust of `entry`."""
+    """Return whether rules 2 to 4 allow the flag and the trust of `entry`."""
     has_incident = get_open_incident(entry.incidents) is not None
     if not entry.flagged == has_incident == (entry.diagnosis is not None):
         return False

@@ -112,9 +112,15 @@ class RoundWeigher:
                 baseline, sizes = decide_by_degree_laplacian(contributions), [1] * count
             # The detector is suspended, but the operator's changes are in this version only.
             state = self._parent
-            if accepted_baselines or self._has_revocations:
+            if state.banks or accepted_baselines or self._has_revocations:
                 suspended = Detector(state, self._settings, self._version)
                 state = suspended.advance_state({}, accepted_baselines)
+                for each in contributions:
+                    if record := state.banks.get(each.client_id):
+                        norm = each.update_norm
+                        state.banks[each.client_id] = msgspec.structs.replace(
+                            record, update_norm=norm
+                        )
                 compute_state = partial(encode_state, state)
             # A bank keeps its baselines and its uncounted evidence by its incidents and cursors.
             records = state.revoked_banks | state.banks

@@ -20,7 +20,7 @@ def find_size_cap(sizes: list[float], max_size_share: float) -> float:
 
 def has_earlier_rules(manifest: dict) -> bool:
     """Return whether an earlier release has weighed the training version of `manifest`."""
-    return "absent_account_counts" not in manifest or manifest.get("weighting_rules") in (2, 3)
+    return "absent_account_counts" not in manifest or manifest.get("weighting_rules") in (2, 3, 4)
 
 
 class WeightModel:

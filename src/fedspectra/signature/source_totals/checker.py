@@ -24,7 +24,7 @@ from fedspectra.signature.source_totals.comparison import (
     compare_totals,
     find_resolution,
 )
-from fedspectra.signature.source_totals.episodes import find_episodes
+from fedspectra.signature.source_totals.episodes import Episode, find_episodes
 from fedspectra.signature.source_totals.histogram import RowHistogram
 
 _TOLERATED_SHARE = 0.003
@@ -77,7 +77,14 @@ class SourceTotalsChecker:
         for statistic in SOURCE_STATISTICS:
             counts, is_agreeing = _count_faulty_rows(statistic, periods, incidents)
             min_row_count: float = _MIN_FAULTY_ROW_COUNT
+            pending_counts = counts.copy()
             if statistic is SOURCE_DEFICIT:
+                # Rows that are not overdue yet open no incident, but keep one from closing.
+                true_ages = ages + histogram.latest_time - histogram.data_time
+                is_routine = _find_routine_deficits(
+                    histogram, periods, counts, true_ages, incidents
+                )
+                pending_counts[is_routine] = 0
                 is_recent = (counts > 0) & (ages < self._allowed_lateness)
                 counts[is_recent] = 0
                 is_agreeing &= ~np.logical_or.accumulate(is_recent)
@@ -87,9 +94,13 @@ class SourceTotalsChecker:
                 )
                 is_routine = _find_routine_deficits(histogram, periods, counts, ages, incidents)
                 counts[is_routine] = 0
-            verdict = _decide_statistic(
-                statistic, periods, counts, is_agreeing, is_overdue, min_row_count, incidents
-            )
+            episodes = find_episodes(periods, counts, is_agreeing, is_overdue)
+            if (incident := get_open_incident(incidents)) and statistic.name in incident.evidence:
+                pending_counts[is_overdue & (counts > 0)] = 0
+                is_corrected = _is_corrected(incident, periods, pending_counts)
+                verdict = _decide_open_statistic(incident, episodes, is_corrected)
+            else:
+                verdict = _create_alarm(episodes, min_row_count)
             if verdict:
                 score, start_time = verdict
                 interval = Interval(
@@ -197,31 +208,35 @@ def _find_routine_deficits(
     return is_routine
 
 
-def _decide_statistic(
-    statistic: Statistic,
-    periods: Comparison,
-    faulty_counts: Float64Array,
-    is_agreeing: BoolArray,
-    is_overdue: BoolArray,
-    min_row_count: float,
-    incidents: Sequence[Incident],
+def _is_corrected(incident: Incident, periods: Comparison, pending_counts: Float64Array) -> bool:
+    """Return whether the periods since the onset of `incident` agree, as far as they can yet.
+
+    `pending_counts` has the faulty rows that are not overdue. After a restart those are all.
+    """
+    is_known = periods.ends <= (incident.detected_at or np.inf)
+    is_compared = (periods.ends > (incident.started_at or -np.inf)).any()
+    is_pending = pending_counts[is_known].any() or pending_counts.sum() >= _MIN_FAULTY_ROW_COUNT
+    return bool(is_compared and not is_pending)
+
+
+def _decide_open_statistic(
+    incident: Incident, episodes: Sequence[Episode], is_corrected: bool
 ) -> tuple[Score, float] | None:
-    """Return an alarm and its onset, a score of 0 and the fault's end, or None for no evidence.
+    """Return an alarm and its onset, a score of 0 and the fault's end, or None for no evidence."""
+    overdue = [each for each in episodes if each.overdue_row_count >= _MIN_FAULTY_ROW_COUNT]
+    if not overdue and is_corrected:
+        return Score(0.0), incident.started_at or 0
+    if overdue and overdue[-1].has_ended:
+        return Score(0.0), overdue[-1].end
+    return _create_alarm(overdue, _MIN_FAULTY_ROW_COUNT)
+
+
+def _create_alarm(episodes: Sequence[Episode], min_row_count: float) -> tuple[Score, float] | None:
+    """Return the alarm and the onset of the last of `episodes` with `min_row_count` overdue rows.
 
     An episode that has already ended is an alarm too, until an incident has recorded it.
     """
-    episodes = find_episodes(periods, faulty_counts, is_agreeing, is_overdue)
-    incident = get_open_incident(incidents)
-    if incident and statistic.name in incident.evidence:
-        episodes = [each for each in episodes if each.overdue_row_count >= _MIN_FAULTY_ROW_COUNT]
-        is_known = periods.ends <= (incident.detected_at or np.inf)
-        if not episodes and not faulty_counts[is_known & ~is_overdue].any():
-            return Score(0.0), incident.started_at or 0  # Its rows or totals have been corrected.
-        if episodes and episodes[-1].has_ended:
-            return Score(0.0), episodes[-1].end
-    else:
-        episodes = [each for each in episodes if each.overdue_row_count >= min_row_count]
-    if not episodes:
+    if not (overdue := [each for each in episodes if each.overdue_row_count >= min_row_count]):
         return None
     # More digits would reveal the row count.
-    return Score(ALARM_DEVIATION, rate=float(f"{episodes[-1].rate:.2g}")), episodes[-1].start
+    return Score(ALARM_DEVIATION, rate=float(f"{overdue[-1].rate:.2g}")), overdue[-1].start

@@ -1,6 +1,6 @@
 """The rows of a snapshot by their time and their lateness. Each part is read once."""
 
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Iterator, Sequence
 
 import numpy as np
@@ -17,11 +17,17 @@ _LATENESS_EDGES = 300 * 2 ** (np.arange(24) / 2)
 _CLASS_COUNT = len(_LATENESS_EDGES) + 1
 _MAX_ORDERED_LATE_SHARE = 0.3
 _MAX_MEAN_LATE_SHARE = 0.03
-"""If more of a mean hour's rows are over an hour late, the timestamps are not booking times. Any
-row may then be in clearing for `_MAX_CLEARING_SECONDS`, as over a weekend with two holidays."""
+"""If more of a mean hour's rows are over an hour late, and on half of the days, the timestamps are
+not booking times. Any row may then be in clearing for `_MAX_CLEARING_SECONDS`, as over a weekend
+with two holidays."""
 _MAX_CLEARING_SECONDS = 5.5 * 86_400
+_RECENT_HOUR_COUNT, _MIN_RECURRENCE_COUNT = 12, 3
+"""Late rows are routine at once if the deliveries of so many of the recent hours have had them."""
+_MAX_RECURRING_SHARE = 0.8
+"""Deliveries with more than this share of an hour's rows are a backlog."""
+_RECENT_DELIVERY_COUNT = 12
 _CELL = np.dtype(
-    [(name, "f8") for name in ("time", "count", "sum", "square_sum")]
+    [(name, "f8") for name in ("time", "count", "sum", "square_sum", "delivery_time")]
     + [(name, "i8") for name in ("lateness_class", "part")]
 )
 
@@ -33,9 +39,15 @@ class RowHistogram:
         self.resolution = resolution
         self.data_time = -np.inf
         """The 90th percentile of the timestamps of the latest delivery."""
+        self._data_times = deque([-np.inf], maxlen=_RECENT_DELIVERY_COUNT)
         self._cells = np.empty(0, _CELL)
         self._part_numbers: dict[tuple[str, int], int] = {}
         """By a part's digest and its occurrence, in row order: its `part` in the cells."""
+
+    @property
+    def latest_time(self) -> float:
+        """The greatest recent `data_time`, which a delivery of old rows does not lower."""
+        return max(self._data_times)
 
     def update_parts(self, graph: Graph, allowed_lateness: float) -> float | None:
         """Count the new parts of `graph`, and remove those that it no longer has.
@@ -63,6 +75,7 @@ class RowHistogram:
         self._cells = np.concatenate([cells, added]) if len(added) else cells
         if not len(added):
             return None
+        self._data_times.append(self.data_time)
         is_late = added["time"] + self.resolution + allowed_lateness <= earlier_time
         return float(added["count"][is_late].sum()) if is_append else 0.0
 
@@ -95,7 +108,7 @@ class RowHistogram:
         """Return the share of each period's rows that may routinely be over `ages` seconds late.
 
         It is the highest share of any hour outside `excluded_periods` whose time of day is within
-        an hour of the period's, averaged over the period's hours.
+        an hour of the period's, averaged over the period's hours, or that of the recent deliveries.
         """
         cells, classes = self._cells, self._cells["lateness_class"].copy()
         for start, end in excluded_periods:
@@ -112,10 +125,29 @@ class RowHistogram:
         is_covered = (np.arange(24)[:, None] - starts // 3600) % 24 < hour_counts
         weights = np.bincount((hours % 24).astype(np.intp), later_counts[:, 0], 24) + 1
         # A delay can be longer than any that the window has had.
-        by_hour = shares[:, _LATENESS_EDGES.searchsorted(np.minimum(ages, 900 + ages / 2), "right")]
-        if hourly_shares[:, _LATENESS_EDGES.searchsorted(3600) + 1].mean() > _MAX_MEAN_LATE_SHARE:
+        age_classes = _LATENESS_EDGES.searchsorted(np.minimum(ages, 900 + ages / 2), "right")
+        by_hour = np.maximum(shares, self._estimate_recurring_shares())[:, age_classes]
+        late_shares = hourly_shares[:, _LATENESS_EDGES.searchsorted(3600) + 1]
+        days = np.unique(hours // 24, return_inverse=True)[1]
+        daily_shares = np.bincount(days, late_shares) / np.bincount(days)
+        usual_share = min(late_shares.mean(), np.sort(daily_shares)[len(daily_shares) // 2])
+        if usual_share > _MAX_MEAN_LATE_SHARE:
             by_hour[:, ages < _MAX_CLEARING_SECONDS] = 1
         return np.asarray(np.average(by_hour, axis=0, weights=is_covered * weights[:, None]))
+
+    def _estimate_recurring_shares(self) -> Float64Array:
+        """Return, by class, the share of an hour's rows that recent deliveries keep bringing at
+        least that late. Unlike a backfill, such rows are routine during an incident too."""
+        cells = self._cells
+        hours = np.unique(cells["time"] // 3600, return_inverse=True)[1]
+        weights = cells["count"] / np.bincount(hours, cells["count"])[hours]
+        ages = (self.latest_time - cells["delivery_time"]) / 3600
+        is_recent = (ages >= 0) & (ages < _RECENT_HOUR_COUNT)
+        keys = ages[is_recent].astype(np.intp) * _CLASS_COUNT + cells["lateness_class"][is_recent]
+        shares = np.bincount(keys, weights[is_recent], _RECENT_HOUR_COUNT * _CLASS_COUNT)
+        shares = shares.reshape(-1, _CLASS_COUNT)[:, ::-1].cumsum(axis=1)[:, ::-1]
+        shares[shares[:, _LATENESS_EDGES.searchsorted(1800)] > _MAX_RECURRING_SHARE] = 0
+        return np.asarray(np.sort(shares, axis=0)[-_MIN_RECURRENCE_COUNT])
 
     def _count_parts(
         self, graph: Graph, parts: dict[int, TransferPart], is_append: bool
@@ -136,6 +168,7 @@ class RowHistogram:
                     last_times = [float(progress[-1]), self.data_time]
                 chunks.append(self._create_cells(times, amounts, progress - times, number))
         cells = np.concatenate(chunks)
+        cells["delivery_time"] = self.latest_time if is_append else np.nan
         self.data_time = max(last_times, default=self.data_time)
         if len(cells) and not is_append and not _is_in_delivery_order(cells):
             cells["lateness_class"] = 0

@@ -11,13 +11,13 @@ import numpy as np
 from msgspec.structs import replace
 
 from fedspectra.arrays import Float64Array
+from fedspectra.detection.acceptance import find_accepted_version, remove_accepted_scores
 from fedspectra.detection.accumulation import RoundContext, add_evidence
 from fedspectra.detection.cursor import find_first_uncounted
 from fedspectra.detection.incidents import get_open_incident
 from fedspectra.detection.state import BankState
 from fedspectra.protocol.evidence import (
     MAX_INTERVAL_COUNT,
-    SLOT_SECONDS,
     SLOTS_PER_DAY,
     STREAM_SOURCE,
     Cursor,
@@ -25,6 +25,7 @@ from fedspectra.protocol.evidence import (
     FeedStatus,
     Interval,
     Score,
+    round_time,
 )
 from fedspectra.protocol.incident import Incident
 from fedspectra.signature.stream.baseline import Deviations
@@ -55,12 +56,9 @@ class StreamReport(msgspec.Struct, frozen=True, kw_only=True):
 
         They compare with the former baseline, and would open the accepted incident again.
         """
-        version = max(
-            (each.closed_version or 0 for each in incidents if each.is_accepted), default=0
-        )
-        if version <= self.accepted_version:
+        if (version := find_accepted_version(incidents)) <= self.accepted_version:
             return self
-        intervals = tuple(replace(interval, scores={}) for interval in self.intervals)
+        intervals = remove_accepted_scores(self.intervals, incidents)
         return replace(self, intervals=intervals, accepted_version=version)
 
     def add_intervals(self, intervals: Sequence[Interval]) -> "StreamReport":
@@ -155,11 +153,6 @@ def create_empty_interval(time: float, snapshot: int) -> Interval:
     return Interval(
         token=token, snapshot=snapshot, start_time=end_time, end_time=end_time, weight=0.0
     )
-
-
-def round_time(time: float) -> int:
-    """Round `time` to a slot. The second of a part's last row would tell the rate of rows."""
-    return SLOT_SECONDS * round(time / SLOT_SECONDS)
 
 
 def merge_intervals(intervals: Sequence[Interval], max_count: int) -> tuple[Interval, ...]:

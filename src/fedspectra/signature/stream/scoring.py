@@ -1,6 +1,7 @@
 """Scores one batch of rows, tentatively: the monitor's state changes only if it is committed."""
 
 import copy
+import statistics
 from collections.abc import Sequence
 from dataclasses import dataclass
 
@@ -143,12 +144,17 @@ def score_batch(
         tested["moments"] += added["moments"] / len(tested)
     deviations = state.baseline.standardize(tested, state.stratum_means)
     for name, each in moments.items():
+        for array in (deviations.rates, deviations.standard_errors):
+            array[:, STATISTIC_INDICES[name]] *= each.rate_factor
         if each.adjust_deviations:
             column = deviations.values[:, STATISTIC_INDICES[name]]
             column[:] = each.adjust_deviations(column)
     # A defect at one end of a long delivery must not end on that delivery's other slots.
     values, limit = deviations.values, PARAMETERS.delivery_defect_deviation
-    values[(values < limit / 2) & _SHOWS_DELIVERY_DEFECT & (values >= limit).any(axis=0)] = np.nan
+    if (has_defect := _SHOWS_DELIVERY_DEFECT & (values >= limit)).any():
+        interval = statistics.median_high(state.timing.deliveries.intervals or (0.0,))
+        is_affected = _spread_over_exports(has_defect, graph, unscored, rows.slots.edges, interval)
+        values[(values < limit / 2) & is_affected] = np.nan
 
     # Late rows explain neither a deficit that the last slot had, nor one with an older onset.
     is_deficit = values >= _DEFICIT_DEVIATIONS
@@ -162,6 +168,25 @@ def score_batch(
         state.lasting_deficits = np.flatnonzero(is_deficit[-1]).tolist()
     is_incomplete, has_deficit = np.any([is_recent, is_deficit], axis=2) & ~has_wrong_rows(values)
     return ScoredBatch(rows, deviations, state, is_incomplete, has_deficit)
+
+
+def _spread_over_exports(
+    is_marked: BoolArray, graph: Graph, unscored: UnscoredRows, edges: Float64Array, interval: float
+) -> BoolArray:
+    """Return `is_marked`, by [slot, statistic], extended to all slots of the same export.
+
+    A backlog has many exports. One covers its part, or else the usual `interval` between two.
+    """
+    starts = np.array([each.start for each in graph.transfer_parts])
+    ends = np.full(len(starts), -np.inf)
+    np.maximum.at(ends, starts.searchsorted(unscored.rows, "right") - 1, unscored.times)
+    bounds = np.concatenate(([-np.inf], np.unique(np.maximum.accumulate(ends)), [np.inf]))
+    times = np.minimum((edges[:-1] + edges[1:]) / 2, bounds[-2])
+    indices = bounds.searchsorted(times).clip(1)
+    firsts = times.searchsorted(np.minimum(bounds[indices - 1], times - interval))
+    stops = times.searchsorted(np.maximum(bounds[indices], times + interval), "right")
+    counts = np.concatenate((np.zeros_like(is_marked[:1]), is_marked)).cumsum(axis=0)
+    return np.asarray(counts[stops] > counts[firsts])
 
 
 def has_wrong_rows(deviations: Float64Array) -> BoolArray:

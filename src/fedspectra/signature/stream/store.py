@@ -17,7 +17,7 @@ from fedspectra.detection.incidents import (
 from fedspectra.graph.version import Graph
 from fedspectra.kernels.threads import use_background_pool
 from fedspectra.protocol.errors import StorageError
-from fedspectra.protocol.evidence import MAX_CORRECTION_COUNT, Cursor, Interval
+from fedspectra.protocol.evidence import MAX_CORRECTION_COUNT, Cursor, FeedStatus, Interval
 from fedspectra.protocol.incident import Incident
 from fedspectra.signature.feed.schedule import NO_OBSERVATION, FeedObservation
 from fedspectra.signature.feed.timing import describe_initial_feed
@@ -71,6 +71,8 @@ class StreamStore:
         self._executor = ThreadPoolExecutor(1, thread_name_prefix="backtest")
         self._scan: Future[None] | None = None
         self._observation = NO_OBSERVATION
+        self._initial_feed: tuple[list[str], FeedStatus | None] | None = None
+        """Before the first append: the digests of the parts, and their feed when they were new."""
 
     def load_report(self, snapshot: Graph) -> StreamReport:
         """Return the stored report if it is that of `snapshot`, or else an empty one."""
@@ -106,6 +108,7 @@ class StreamStore:
                 if report is not self._log.report:
                     self._log = replace(self._log, reload=None)
                 incidents = _list_row_incidents(incidents)
+                self._log = _adopt_corrections(self._log, incidents)
                 report = replace(report, cursor=cursor)
                 self._log = replace(self._log, incidents=incidents, report=report)
             return self._score_snapshot(snapshot)
@@ -122,7 +125,11 @@ class StreamStore:
         has_times = bool(len(times)) and snapshot.time_kind in ("instant", "date")
         if log.state is None and not (has_times and self._is_stream(snapshot)):
             self._graph, self._stop = snapshot, snapshot.row_count
-            return replace(log.report, feed=describe_initial_feed(snapshot, self._observation))
+            # A snapshot that changes only the accounts is no delivery.
+            digests = [each.digest for each in snapshot.transfer_parts if each.stop > each.start]
+            if self._initial_feed is None or self._initial_feed[0] != digests:
+                self._initial_feed = digests, describe_initial_feed(snapshot, self._observation)
+            return replace(log.report, feed=self._initial_feed[1])
         if not has_times:
             self._monitor = self._graph = None
             self._write_log(snapshot)
@@ -366,6 +373,22 @@ class StreamStore:
         except StorageError as error:
             logger.warning("Learning the baseline again from the graph: %s", error)
             return StreamLog()
+
+
+def _adopt_corrections(log: StreamLog, incidents: Sequence[Incident]) -> StreamLog:
+    """Return `log` with the corrections of `incidents` that the bank's other client has reported.
+
+    This one has missed their ends, so it may have scored only the corrected rows.
+    """
+    known_versions = {each.opened_version for each in log.incidents if not each.is_open}
+    shares = {
+        each.opened_version: each.remaining_share
+        for each in incidents
+        if each.remaining_share < 1 and each.opened_version not in known_versions
+    }
+    if not (shares and (ledger := log.ledger)):
+        return log
+    return replace(log, ledger=replace(ledger, initial_shares=ledger.initial_shares | shares))
 
 
 def _predict_incidents(log: StreamLog) -> Sequence[Incident]:

@@ -24,6 +24,7 @@ class Finding(NamedTuple):
     rate: float
     is_recovering: bool = False
     started_at: int | None = None
+    recovered_at: int | None = None
 
 
 class Round(NamedTuple):
@@ -57,6 +58,9 @@ class Incident:
     is_revoked: bool = False
     opened_version: int | None = None
     remaining_share: float = 1
+
+    def list_kinds(self) -> frozenset[str]:
+        return frozenset({self.kind, *(STATISTICS[i].kind for i in self.names & STATISTICS.keys())})
 
 
 def clip_value(value: float, low: float, high: float) -> float:
@@ -122,8 +126,8 @@ class EvidenceRecord:
         for finding in self.list_findings(current):
             if finding.level >= 1 and not finding.is_alarmed:
                 self._raise_alarm(finding.name)
-        ended_at = interval.get("end_time") if ended_at is None else ended_at
-        self.update_incident(self.list_findings(current) + others, ended_at)
+        end = interval.get("end_time") if ended_at is None else ended_at
+        self.update_incident(self.list_findings(current) + others, end, ended_at)
 
     def add_substitute(self, source: str, interval: dict, current: Round, others: list) -> None:
         """Count `interval` of `source` for the accumulators of the source that it replaces."""
@@ -203,17 +207,20 @@ class EvidenceRecord:
                 level /= 1 - max(supports, default=0) / 2
                 trust = clip_value(1.5 - level / 0.8, 0.25, 1)
             details = each.is_alarmed, round(each.rate, 3), each.recovery > 0, each.started_at
-            findings.append(Finding(name, statistic.kind, level, trust, *details))
+            recovered_at = each.recovered_at if each.recovery else None
+            findings.append(Finding(name, statistic.kind, level, trust, *details, recovered_at))
         return findings
 
-    def update_incident(self, findings: list[Finding], ended_at: int | None) -> None:
+    def update_incident(
+        self, findings: list[Finding], ended_at: int | None, recovered_at: int | None = None
+    ) -> None:
         alarms = [finding for finding in findings if finding.is_alarmed]
         was_flagged, self.is_flagged = self.is_flagged, bool(alarms)
         ranks = [(alarm.kind == "stale") + 2 * (alarm.kind in ACCOUNT_KINDS) for alarm in alarms]
         leading = [alarm for alarm, rank in zip(alarms, ranks, strict=True) if rank == min(ranks)]
         causes = [each for each in leading if all(each.rate >= 0.4 * o.rate for o in leading)]
         cause = min(causes, key=lambda each: (KINDS.index(each.kind), -each.rate), default=None)
-        if was_flagged and _has_ended(incident := self.incidents[-1], alarms, cause):
+        if was_flagged and _has_ended(incident := self.incidents[-1], alarms, cause, recovered_at):
             incident.ended_at, was_flagged = ended_at, False
             if None not in (ended_at, incident.started_at):
                 incident.ended_at = max(ended_at, incident.started_at)
@@ -236,14 +243,23 @@ class EvidenceRecord:
             incident.kind, incident.rate = cause.kind, cause.rate
             if incident.started_at is None:
                 incident.started_at = cause.started_at
-        if {alarm.name for alarm in leading if not alarm.is_recovering} - incident.names:
+        ends = [alarm.recovered_at for alarm in alarms if alarm.kind == incident.kind]
+        is_later = ends and all(_is_later(cause, each) for each in ends)
+        is_new = {alarm.name for alarm in leading if not alarm.is_recovering} - incident.names
+        if is_new and not is_later:
             incident.kind = cause.kind
         incident.names |= {alarm.name for alarm in alarms if not alarm.is_recovering}
         if cause.kind == incident.kind and not cause.is_recovering:
             incident.rate = cause.rate
 
 
-def _has_ended(incident: Incident, alarms: list[Finding], cause: Finding | None) -> bool:
+def _is_later(cause: Finding, time: int | None) -> bool:
+    return None not in (cause.started_at, time) and cause.started_at - time >= 900
+
+
+def _has_ended(
+    incident: Incident, alarms: list[Finding], cause: Finding | None, recovered_at: int | None
+) -> bool:
     if incident.kind in {alarm.kind for alarm in alarms}:
         return False
     if cause is None or cause.kind in ACCOUNT_KINDS:
@@ -253,7 +269,11 @@ def _has_ended(incident: Incident, alarms: list[Finding], cause: Finding | None)
         and cause.name in incident.names
         and cause.started_at is not None
         and not cause.is_recovering
-        and (incident.kind == "amount_scale" or cause.kind not in ("phantom", "drop", "stale"))
+        and (
+            incident.kind == "amount_scale"
+            or cause.kind not in ("phantom", "drop", "stale")
+            or (cause.kind != "stale" and _is_later(cause, recovered_at))
+        )
     )
 
 

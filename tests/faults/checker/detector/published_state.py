@@ -27,6 +27,7 @@ def _decode_bank(fields: dict) -> Bank:
     incidents, accumulators = fields.get("incidents", []), fields.get("accumulators", {})
     delivery = fields.get("delivery", {})
     accepted_versions = [each["closed_version"] for each in incidents if each.get("is_accepted")]
+    accepted = [_decode_incident(each) for each in incidents if each.get("is_accepted")]
     return _create_record(
         Bank,
         fields,
@@ -36,6 +37,7 @@ def _decode_bank(fields: dict) -> Bank:
         incidents=[*map(_decode_incident, incidents)],
         is_flagged=any("closed_version" not in each for each in incidents),
         accepted_version=max(accepted_versions, default=0),
+        accepted_kinds=accepted[-1].list_kinds() if accepted else frozenset(),
         faulty_slot_counts={int(k): v for k, v in fields.get("faulty_slot_counts", {}).items()},
         silence=Silence(delivery.get("deadlines"), delivery.get("type") == "Excused"),
         clock=_decode_clock(fields["clock"]) if "clock" in fields else Clock(),

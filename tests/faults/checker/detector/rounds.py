@@ -36,6 +36,7 @@ class Bank(EvidenceRecord):
     onset_time: float | None = None
     scored_version: int = 0
     accepted_version: int = 0
+    accepted_kinds: frozenset[str] = frozenset()
 
 
 class Detector:
@@ -63,6 +64,7 @@ class Detector:
                     silence=bank.silence,
                     clock=bank.clock,
                     accepted_version=bank.accepted_version,
+                    accepted_kinds=bank.accepted_kinds,
                     incidents=bank.incidents,
                     window=bank.window,
                     accounts=bank.accounts,
@@ -113,7 +115,7 @@ class Detector:
             if source in evidence:
                 for interval in bank.count_intervals(source, evidence[source]):
                     if entry["base_version"] < bank.accepted_version:
-                        interval = interval | {"scores": {}}
+                        interval = _remove_accepted_scores(interval, bank)
                     if source in ROW_SOURCES:
                         bank.scored_version = version
                     has_delivered |= source == "stream" and interval.get("weight", 1) > 0
@@ -213,6 +215,16 @@ def _transfer_alarms(bank: Bank, entry: dict) -> None:
                 window.previous_kind, window.is_superseded = kind, False
 
 
+def _remove_accepted_scores(interval: dict, bank: Bank) -> dict:
+    scores = {
+        name: score
+        for name, score in interval.get("scores", {}).items()
+        if name in STATISTICS
+        and STATISTICS[name].kind not in {"phantom", "drop", "stale", *bank.accepted_kinds}
+    }
+    return interval | {"scores": scores}
+
+
 def _accept_bank(bank: Bank, reference: Reference, version: int) -> None:
     if "feed_age" in bank.accumulators:
         bank.silence = Silence(is_excused=True)
@@ -231,6 +243,7 @@ def _accept_bank(bank: Bank, reference: Reference, version: int) -> None:
     if bank.is_flagged or has_lasting_alarm or is_continued(last, bank.data_time):
         last.ended_at = bank.data_time if bank.is_flagged else last.ended_at
         last.is_accepted, bank.is_flagged, bank.accepted_version = True, False, version
+        bank.accepted_kinds = last.list_kinds()
         for later, earlier in itertools.pairwise(reversed(bank.incidents)):
             if earlier.kind != last.kind or not is_continued(earlier, later.started_at):
                 break
@@ -281,6 +294,7 @@ def _compute_unrepaired_share(bank: Bank, entry: dict, reference: Reference, fac
         for name, each in bank.accumulators.items():
             kind, source = STATISTICS[name][:2]
             is_surplus = kind == "phantom" and ("reconciliation" in source or source == "matching")
+            is_surplus |= name == "source_surplus"
             if each.is_alarmed and kind != bank.incidents[-1].kind and not is_surplus:
                 return 1
         return clip_value(scores["unrepaired_share"], 0, 1)

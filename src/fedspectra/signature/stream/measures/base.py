@@ -37,6 +37,9 @@ class Moments(NamedTuple):
     """Whether later baselines may be fitted to these sums."""
     adjust_deviations: Callable[[Float64Array], Float64Array] | None = None
     """Maps the standardized deviations to the published ones. Infinity is conclusive evidence."""
+    rate_factor: float = 1.0
+    """Multiplies the published rate and its error, if `exposure` has a faulty row's effect only
+    roughly."""
 
 
 class Conditions(NamedTuple):

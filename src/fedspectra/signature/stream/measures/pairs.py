@@ -97,8 +97,19 @@ class DormantPairs(_NoveltyMeasure):
     @staticmethod
     def _compute_values(slots: SlotFeatures) -> tuple[Float64Array, NDArray[np.intp]]:
         is_new, cells = _NoveltyMeasure._compute_values(slots)
-        senders, receivers = slots.rows.activities.T
-        return is_new / np.sqrt(np.sqrt((senders + 1) * (receivers + 1))), cells
+        return is_new * _compute_dormancy(slots), cells
+
+    def measure_slots(self, slots: SlotFeatures) -> Moments | None:
+        """Where few pairs are new, an invented row has many times the mean value. So the rate
+        follows from the excess that these rows would have if they were all invented."""
+        if (moments := super().measure_slots(slots)) is None:
+            return None
+        cells = _NoveltyMeasure._compute_values(slots)[1]
+        is_used = slots.rows.is_ordinary & slots.rows.has_lookback & (self.variances > 0)[cells]
+        means = self.means[cells]
+        excesses = (_compute_dormancy(slots) - means) / np.maximum(means, PARAMETERS.min_cell_mean)
+        mean_excess = float(excesses[is_used].sum() / max(is_used.sum(), 1))
+        return moments._replace(rate_factor=1 / max(mean_excess, 1.0))
 
     def _compute_effects(self, weights: Float64Array) -> tuple[Float64Array, float]:
         return np.sign(weights), 4.0  # An invented row has about twice the mean value.
@@ -174,6 +185,12 @@ class ReversedPairs(Measure):
         total = is_reliable * slots.sum_by_stratum(is_used & rows.is_new_pair)
         moments = Moments(total, slots.sum_by_stratum(is_used), is_reference=is_reliable)
         return slots.add_surge_variance(moments)
+
+
+def _compute_dormancy(slots: SlotFeatures) -> Float64Array:
+    """Return the weight of each row as an unknown pair."""
+    senders, receivers = slots.rows.activities.T
+    return np.asarray(1 / np.sqrt(np.sqrt((senders + 1) * (receivers + 1))))
 
 
 def _create_novelty_moments(
