@@ -4,7 +4,7 @@
 
 | Symptom | Fix |
 |---|---|
-| The Thai year 2569 was accepted | A batch whose dates are mostly outside 1900 to 2074, or 1600 to 2299 for a feature, is refused. Placeholders do not count |
+| The Thai year 2569 was accepted | A batch whose dates are mostly in the present years of another calendar is refused. The first attempt, a range of plausible years, also refused the placeholder 9999-09-09 |
 | A date feature was Unix milliseconds in another part | Any large numbers conflict with dates. A table of such numbers alone is still read as numbers |
 | 12,000 names in two parts were a category | Where features are inferred, all parts are counted. A model's own feature is still counted by batch |
 | A column `*` or `^rate$` gave a traceback | It is refused by name |

@@ -140,3 +140,28 @@ def test_any_key_and_any_integer_is_read_in_every_block(tmp_path, monkeypatch, k
     monkeypatch.setattr("fedspectra.tables.json_file._BLOCK_BYTES", 1)
     write_records(tmp_path, {"a.json": [{"src": account_id, "dst": 2, key: 1}] * 2})
     assert read_parts(tmp_path)["src"].cast(str).to_list() == [str(account_id)] * 2
+
+
+def test_objects_can_be_the_ids_of_transfers(tmp_path):
+    rows = [{"src": 1, "dst": 2, "transfer_id": {"$oid": key}} for key in "aba"]
+    write_records(tmp_path, {"a.json": rows})
+    assert read_parts(tmp_path)["transfer_id"].is_duplicated().to_list() == [True, False, True]
+
+
+@pytest.mark.parametrize(
+    ("table", "other", "is_refused"),
+    [("labels", {}, True), ("accounts", {"label": None}, True), ("accounts", {}, False)],
+)
+def test_part_without_labels_withdraws_them_only_if_its_writer_omits_nulls(
+    tmp_path, table, other, is_refused
+):
+    first, second = {"account_id": 1}, {"account_id": 2}
+    parts = {"accounts/0.json": [first], "t.json": [{"src": 1, "dst": 2}]}
+    parts |= {f"{table}/0.json": [first | {"label": 1}, second | other], f"{table}/1.json": [first]}
+    write_records(tmp_path, parts)
+    locations = {name: tmp_path / name for name in ("accounts", table)}
+    source = BankSource(
+        **locations, transfers=tmp_path / "t.json", account_updates=True, settle_seconds=0
+    )
+    store = GraphStore(tmp_path / "graphs")
+    assert (1 in store.ingest(source).labels, bool(store.read_problems())) == (is_refused,) * 2

@@ -72,3 +72,8 @@ def test_failed_request_is_not_taken_for_a_part_without_formats():
     with pytest.raises(RequestError):
         Table(parts, TRANSFER_ROLES, TableOptions()).find_formats("decimal_separator")
     assert Table(parts, TRANSFER_ROLES, TableOptions()).find_formats("decimal_separator") == {","}
+
+
+@pytest.mark.parametrize("date", ["9999-09-09", "2999-12-01", "1020-03-04", "2499-12-31"])
+def test_placeholder_or_mistyped_year_is_no_other_calendar(tmp_path, date):
+    assert len(read_account_parts(tmp_path, f"account_id,closed\n1,{date}\n")) == 1

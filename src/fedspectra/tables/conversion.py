@@ -27,7 +27,7 @@ from fedspectra.tables.keys import encode_ids
 from fedspectra.tables.labels import convert_labels
 from fedspectra.tables.marker_columns import find_marker_check
 from fedspectra.tables.numbers import convert_numbers, learn_decimal_separator
-from fedspectra.tables.order_options import DELETED_COLUMN
+from fedspectra.tables.order_options import DELETED_COLUMN, VersionColumn
 from fedspectra.tables.routing import convert_channels, qualify_ids, qualify_written_ids
 from fedspectra.tables.row_kinds import reject_double_entries, reject_split_entries
 from fedspectra.tables.row_versions import convert_versions
@@ -36,6 +36,7 @@ from fedspectra.tables.source import (
     BANK_ROLES,
     EXACT_CODE_COLUMN,
     PARTIAL_ROLES,
+    REQUIRED_ROLES,
     TRANSFER_ID_ROLES,
     WRITTEN_ID_COLUMNS,
     TableOptions,
@@ -71,7 +72,7 @@ class Converter:
         roles: Sequence[str],
         options: TableOptions,
         optional_roles: Sequence[str] = (),
-        version_column: str | None = None,
+        version_column: VersionColumn | None = None,
         keeps_deletions: bool = False,
     ) -> None:
         self._header = header
@@ -79,8 +80,9 @@ class Converter:
         self._keeps_deletions = keeps_deletions
         fix = "It is the declared version of the rows: add it, or correct the declaration."
         self._version_columns = (
-            [header.require_column(version_column, fix)] if version_column else []
+            [header.require_column(version_column.name, fix)] if version_column else []
         )
+        self._priority = version_column.priority if version_column else 0
         role_columns = [*self.roles.values(), *self._version_columns]
         self._features: list[Feature] | None = []
         self.number_columns = [self.roles["amount"]] if "amount" in self.roles else []
@@ -96,7 +98,9 @@ class Converter:
         }
         self._deletions = DeletionMarkers(header, self.roles, options)
         declared_markers = filter(None, map(header.find_column, options.deletions))
-        self._value_columns = [*role_columns, *self.number_columns, *declared_markers]
+        # A transfer's id, such as {"$oid": "65a"}, is only compared with the others.
+        read_columns = (each for each in role_columns if each != self.roles.get("transfer_id"))
+        self._value_columns = [*read_columns, *self.number_columns, *declared_markers]
         columns = [*role_columns, *self.number_columns, *self._marker_checks]
         columns += self._deletions.columns
         self.columns = list(dict.fromkeys(columns))
@@ -157,8 +161,11 @@ class Converter:
                 is_nested := values.str.starts_with(NON_SCALAR_PREFIX)
             ).any():
                 problem = "is not a single value. Write one number or string for the key"
-                if name not in self.roles.values():
+                role = next((role for role, each in self.roles.items() if each == name), None)
+                if role is None:
                     problem += f", or pass --ignore {quote(name)}"
+                elif role not in REQUIRED_ROLES:
+                    problem += f", or pass --column {role}= to leave it unread"
                 text = values.str.strip_prefix(NON_SCALAR_PREFIX)
                 context.reject_values(text, is_nested, f"{problem}.")
 
@@ -188,7 +195,9 @@ class Converter:
         if "labelled_at" in self.roles:
             times = convert_timestamps(batch[self.roles["labelled_at"]], context)
             values.append(times.alias("labelled_at"))
-        values += [convert_versions(batch[column], context) for column in self._version_columns]
+        values += [
+            convert_versions(batch[name], self._priority, context) for name in self._version_columns
+        ]
         return pl.DataFrame([ids.alias("account_id"), labels.alias("label"), *values, *other_ids])
 
     def _convert_transfers(self, batch: pl.DataFrame, context: FileContext) -> pl.DataFrame:

@@ -5,7 +5,7 @@ from collections.abc import Mapping, Sequence
 from fnmatch import fnmatchcase
 from pathlib import Path
 
-from fedspectra.tables.order_options import SourceOrder, VersionRule
+from fedspectra.tables.order_options import SourceOrder, VersionColumn, VersionRule
 from fedspectra.tables.parts import Part
 from fedspectra.tables.source import BankSource, InputOptions, TableOptions
 
@@ -48,11 +48,13 @@ def find_setting(
 
 def list_version_columns(
     options: TableOptions, table: str, parts: Sequence[Part]
-) -> dict[str, str]:
+) -> dict[str, VersionColumn]:
     """Return the declared version column of each of the `parts` of `table` that has one, by key."""
     declarations, root, columns = get_declarations(options, table), find_root(options, table), {}
     for part in parts if declarations else ():
-        rule = find_setting(declarations, get_matched_name(part, root), "version")[1].version
+        name = get_matched_name(part, root)
+        rule = find_setting(declarations, name, "version")[1].version
         if isinstance(rule, VersionRule) and rule.column:
-            columns[part.key] = rule.column
+            priority = find_setting(declarations, name, "priority")[1].priority or 0
+            columns[part.key] = VersionColumn(rule.column, priority)
     return columns

@@ -35,14 +35,13 @@ from fedspectra.tables.text import (
     normalize_value,
 )
 from fedspectra.tables.text_times import DATE_PREFIX
-from fedspectra.tables.timestamps import convert_timestamps
+from fedspectra.tables.timestamps import OTHER_CALENDAR_YEARS, convert_timestamps
 
 CATEGORY_BIT_COUNT = 8
 CATEGORY_LIMIT = 10_000
 _SECONDS_PER_DAY = 86_400
 _SAMPLE_SIZE = 10_000
 _DATE_SAMPLE_SIZE = 64
-_DATE_YEARS = range(1600, 2300)
 _MIN_DATE_NUMBER = 32_874
 """1990 as a serial date. A smaller number can be a date feature's own value, in days since 1970."""
 _CATEGORY_BIT_NAME = re.compile(r"(.+)#([0-7])")
@@ -224,7 +223,7 @@ def _convert_scalars(values: pl.Series, context: FileContext) -> pl.Series:
             values = clean_text(values).str.to_lowercase().replace(digits)
     try:
         if is_date:
-            seconds = convert_timestamps(values, context, _DATE_YEARS)
+            seconds = convert_timestamps(values, context, OTHER_CALENDAR_YEARS)
             return (seconds / _SECONDS_PER_DAY).cast(pl.Float32)
         numbers = convert_numbers(values, context, pl.Float32())
         _record_date_numbers([numbers], context)

@@ -26,6 +26,7 @@ from fedspectra.tables.parts import Part
 _BLOCK_BYTES = 1 << 22
 _JSON_NAME = re.compile(r".*\.(jsonl?|ndjson)(\.\w+)?", re.IGNORECASE | re.DOTALL)
 _OBJECT_START = re.compile(rb'(\xef\xbb\xbf)?\s*\{\s*"[^"\n]*"\s*:')
+_NULL_MEMBER = re.compile(rb'[^\\]"\s*:\s*null\s*[,}]')
 _SIGNATURE_BYTES = 1 << 10
 
 
@@ -43,6 +44,12 @@ def has_records(part: Part) -> bool:
     with suppress(InputError, OSError):
         return part.has_records or is_json(part)
     return False
+
+
+@lru_cache(maxsize=1 << 16)
+def has_explicit_nulls(part: Part) -> bool:
+    """Return whether `part` is a JSON file whose writer does not omit the keys that are null."""
+    return is_json(part) and any(_NULL_MEMBER.search(block) for _, block in _iter_blocks(part))
 
 
 class JsonFile:

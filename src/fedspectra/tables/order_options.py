@@ -1,7 +1,7 @@
 """What a bank can declare about the order of its label rows and account updates."""
 
 import re
-from typing import Literal
+from typing import Literal, NamedTuple
 
 import msgspec
 import polars as pl
@@ -16,6 +16,13 @@ DELETED_COLUMN = "whether the row is a deletion"
 """The canonical frame's Boolean column that marks the rows which delete their id."""
 
 Mode = Literal["snapshot", "changes"]
+
+
+class VersionColumn(NamedTuple):
+    """A part's declared column of versions, which compare only within their `priority`."""
+
+    name: str
+    priority: int = 0
 
 
 class VersionRule(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

@@ -17,6 +17,7 @@ from fedspectra.tables.declarations import list_version_columns
 from fedspectra.tables.feature_types import infer_feature_names
 from fedspectra.tables.formats import SharedFormats
 from fedspectra.tables.listing import list_parts
+from fedspectra.tables.order_options import VersionColumn
 from fedspectra.tables.parts import Part
 from fedspectra.tables.read_ahead import ReadAhead
 from fedspectra.tables.source import (
@@ -63,7 +64,9 @@ def create_table(name: str, parts: Sequence[Part], options: TableOptions) -> Tab
 
 
 def create_accounts_table(
-    parts: Sequence[Part], options: TableOptions, version_columns: Mapping[str, str] | None = None
+    parts: Sequence[Part],
+    options: TableOptions,
+    version_columns: Mapping[str, VersionColumn] | None = None,
 ) -> Table:
     """Return the table with the features of `options`, or else of the first part that has rows."""
     has_labels_table = isinstance(options, BankSource) and options.labels is not None

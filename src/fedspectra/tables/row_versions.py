@@ -20,12 +20,13 @@ _LONG_INTEGER = r"^0*([1-9]\d{28,36})$"
 _SAMPLE_SIZE = 1000
 
 
-def convert_versions(values: pl.Series, context: FileContext) -> pl.Series:
+def convert_versions(values: pl.Series, priority: int, context: FileContext) -> pl.Series:
     """Return `VERSION_COLUMN`: numbers in their order, times as Unix seconds, and null if empty.
 
-    The parts of a table may not mix times with numbers other than Unix seconds.
+    The parts of one `priority` may not mix times with numbers other than Unix seconds.
     """
     name = f"scale of the versions in {normalize_name(values.name)}"
+    name += f" at priority {priority}" if priority else ""
     cells = clean_text(values) if is_text(values) else values
     if cells.dtype.is_float():
         cells = cells.fill_nan(None)

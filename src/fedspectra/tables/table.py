@@ -34,8 +34,9 @@ from fedspectra.tables.context import (
 from fedspectra.tables.conversion import Converter
 from fedspectra.tables.csv_file import CsvFile
 from fedspectra.tables.features import list_feature_columns
-from fedspectra.tables.json_file import JsonFile, is_json
+from fedspectra.tables.json_file import JsonFile, has_explicit_nulls, is_json
 from fedspectra.tables.marker_columns import MARK_WORD
+from fedspectra.tables.order_options import VersionColumn
 from fedspectra.tables.parquet_file import ParquetFile, is_parquet
 from fedspectra.tables.parts import Part, RequestError
 from fedspectra.tables.source import PARTIAL_ROLES, REQUIRED_ROLES, TableOptions, encode_options
@@ -62,7 +63,7 @@ class Table(TableProbe):
     """The `parts` in which an earlier ingest has found `DEBITS_FORMAT`."""
     sibling: "Table | None" = None
     """The other table that has labels."""
-    version_columns: Mapping[str, str] = field(default_factory=dict)
+    version_columns: Mapping[str, VersionColumn] = field(default_factory=dict)
     """By `Part.key`, the column that the part's frames have as `VERSION_COLUMN`."""
     keeps_deletions: bool = False
     """Whether deleted rows are marked in `DELETED_COLUMN`. Otherwise they are dropped."""
@@ -167,9 +168,21 @@ class Table(TableProbe):
             optional = (self.options.columns.get(role, role) for role in PARTIAL_ROLES)
             unused = own_names - self._used_names - {*map(normalize_name, optional)}
             for key in self._used_names & omitted.keys():
-                if unused.difference(*(header for header in self._headers if key in header)):
+                is_renamed = unused.difference(*(each for each in self._headers if key in each))
+                if is_renamed or self._requires_all_keys:
                     del omitted[key]
         return [*omitted.values()]
+
+    @cached_property
+    def _requires_all_keys(self) -> bool:
+        """Whether a file without a column is partial, and no withdrawal of that column."""
+        if "account_id" not in self.roles or not self.options.account_updates:
+            return False
+        for part in self.parts:
+            with _skip_invalid_part(part):
+                if self.may_be_empty or has_explicit_nulls(part):  # Only labels may be empty.
+                    return True
+        return False
 
     @cached_property
     def partial_roles(self) -> tuple[str, ...]:

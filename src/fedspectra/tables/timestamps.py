@@ -1,8 +1,8 @@
 """Converts a time column of any type to Unix seconds. A time without an offset is taken as UTC."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from contextlib import suppress
-from datetime import UTC, datetime
+from itertools import chain
 
 import numpy as np
 import polars as pl
@@ -19,15 +19,19 @@ from fedspectra.tables.text_times import DATE_PREFIX, parse_text_times
 
 _SAMPLE_SIZE = 1000
 _ID_SAMPLE_SIZE = 64
-_EVENT_YEARS = range(1900, 2075)
+OTHER_CALENDAR_YEARS = (range(80, 140), range(1300, 1500), range(2400, 2700), range(5700, 5900))
+"""Our time in the Minguo, the Hijri and Persian, the Buddhist and the Hebrew calendars."""
+_OTHER_EVENT_YEARS = (*OTHER_CALENDAR_YEARS, range(2075, 2099))
+"""A loan can mature in these years of the Vikram calendar, but no transfer is made."""
+_MAX_UNCHECKED_SECONDS = 100 * 365 * 86_400
 
 
 def convert_timestamps(
-    values: pl.Series, context: FileContext, years: range = _EVENT_YEARS
+    values: pl.Series, context: FileContext, other_years: Sequence[range] = _OTHER_EVENT_YEARS
 ) -> pl.Series:
     """Return Float64 Unix seconds to the microsecond, or step numbers. An empty cell is NaN.
 
-    Dates that are mostly outside `years` are refused as those of another calendar.
+    Dates that are mostly in `other_years` are refused as those of another calendar.
     """
     if values.dtype in (pl.Datetime, pl.Date):
         seconds = _convert_datetimes(values)
@@ -43,7 +47,7 @@ def convert_timestamps(
         return convert_numeric_times(values, context)
     if values.null_count() < len(values):
         context.set_format(get_scale_name(values), "calendar times")
-        _reject_other_calendar(values, seconds, years, context)
+        _reject_other_calendar(values, seconds, other_years, context)
     return seconds.alias(values.name)
 
 
@@ -64,25 +68,19 @@ def reject_copied_ids(
 
 
 def _reject_other_calendar(
-    values: pl.Series, seconds: pl.Series, years: range, context: FileContext
+    values: pl.Series, seconds: pl.Series, other_years: Sequence[range], context: FileContext
 ) -> None:
-    start, stop = (
-        datetime(year, 1, 1, tzinfo=UTC).timestamp() for year in (years.start, years.stop)
-    )
-    times = seconds.to_numpy()
-    if not (is_outside := (times < start) | (times >= stop)).any():
+    times = seconds.drop_nans().to_numpy()
+    if not len(times) or (times.min() >= 0 and times.max() < _MAX_UNCHECKED_SECONDS):
         return
-    # A placeholder such as 9999-12-31, 0001-01-01 or 1899-12-30 is at the turn of a year.
-    days = (np.nan_to_num(times) // 86_400 + 2).astype("datetime64[D]")
-    is_date = ~np.isnan(times) & ~(
-        is_outside & ((days - days.astype("datetime64[Y]")).astype(int) <= 3)
-    )
-    if 2 * np.count_nonzero(is_outside & is_date) > np.count_nonzero(is_date):
-        problem = (
-            f"is not in the years {years.start} to {years.stop - 1}. Write the dates in the "
-            "Gregorian calendar."
-        )
-        context.reject_values(values, pl.Series(is_outside & is_date), problem)
+    days = (np.nan_to_num(seconds.to_numpy()) // 86_400 + 2).astype("datetime64[D]")
+    years = days.astype("datetime64[Y]")
+    # A placeholder such as 2499-12-31 is at the turn of a year.
+    is_date = seconds.is_not_nan().to_numpy() & ((days - years).astype(int) > 3)
+    is_other = is_date & np.isin(years.astype(int) + 1970, [*chain(*other_years)])
+    if 2 * np.count_nonzero(is_other) > np.count_nonzero(is_date):
+        problem = "has the year of another calendar. Write the dates in the Gregorian calendar."
+        context.reject_values(values, pl.Series(is_other), problem)
 
 
 def _find_numbers_among_dates(values: pl.Series) -> pl.Series | None:

@@ -54,7 +54,7 @@ class Url(msgspec.Struct, frozen=True):
             if name not in public_names
             if _SECRET_NAME.search(name) or not re.fullmatch(r"[\d.]+", value)
         )
-        values += [each for value in values for each in _list_nested_secrets(value)]
+        values += [each for value in [address, *values] for each in _list_nested_secrets(value)]
         forms = {form for value in values for form in (value, unquote(value), repr(value)[1:-1])}
         for form in sorted(filter(None, forms), key=len, reverse=True):
             text = re.sub(rf"(?<![^\W_]){re.escape(form)}(?![^\W_])", "...", text)

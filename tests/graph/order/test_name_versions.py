@@ -193,3 +193,12 @@ def test_time_in_a_name_can_have_twelve_hours_or_an_offset(times):
 
 def test_monthly_names_are_not_ordered_across_the_end_of_a_year():
     assert not infer_versions(["labels_1201.csv", "labels_0101.csv"], None)
+
+
+def test_number_that_fills_a_gap_of_one_ingest_is_late(bank):
+    files = LabelFiles(bank)
+    for number in (101, 102, 104, 105):
+        files.write_part(f"labels_{number}.csv", [(2, 0)])
+    files.ingest_labels()
+    files.write_part("labels_103.csv", [(2, 1)])
+    assert not files.check_decided_labels({2: 0})

@@ -10,7 +10,7 @@ from tests.support.tables.files import write_files
 def ingest_versions(bank, versions, is_incremental=False, **options):
     """Return the label of an id to which the part with each of `versions` gives its index."""
     order = SourceOrder(mode="changes", version=VersionRule(column="v"))
-    options |= {"labels": bank.directory / "labels", "label_sources": {"*": order}}
+    options = {"labels": bank.directory / "labels", "label_sources": {"*": order}} | options
     source = replace(bank.source, settle_seconds=0, **options)
     for label, version in enumerate(versions):
         write_files(
@@ -55,3 +55,9 @@ def test_version_that_does_not_compare_with_the_others_is_reported(bank, version
     ingest_versions(bank, versions, is_incremental=True, date_order="day-first")
     (problem,) = bank.store.read_problems()
     assert problem.path
+
+
+def test_versions_of_different_priorities_need_not_compare(bank):
+    sources = {"*": SourceOrder(version=VersionRule(column="v")), "y.csv": SourceOrder(priority=1)}
+    assert ingest_versions(bank, [1767225600123, "2026-01-02"], label_sources=sources) == 1
+    assert not bank.store.read_problems()

@@ -204,6 +204,7 @@ def test_lost_part_or_new_column_rebuilds_the_spool(database):
         ("table=payments&cursor=memo", "not an integer or timestamp"),
         ("table=payments&cursor=batch", "is null in a row"),
         ("cursor=id", "invalid URL"),
+        ("table=payments;password=hidden", "^(?!.*hidden).*invalid URL"),
         ("table=payments&curser=id", "invalid URL"),
     ],
 )

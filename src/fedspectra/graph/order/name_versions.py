@@ -86,6 +86,8 @@ _MAX_MEAN_STEP = 1000
 """Numbers that are further apart on average are random, not those of a counter."""
 _CYCLE_LENGTHS = (12, 24, 31, 53, 60, 99, 366, 999, 9999)
 """The highest values of calendar fields, and of counters with a fixed width."""
+_MIN_CYCLE_SPAN = 6
+"""That of the days of a week."""
 _MIN_RESTART_FALL = 2
 """Two files that swap their arrivals are no restart."""
 _MIN_RESTART_GAP = 10
@@ -177,11 +179,14 @@ def find_restart(arrivals: Mapping[int, int]) -> int | None:
     lowest, highest = numbers[0], numbers[-1]
     steps = [*pairwise(numbers)]
     late_numbers = [low for low, high in steps if arrivals[low] > arrivals[high]]
+    min_span = _MIN_CYCLE_SPAN if lowest <= 1 else max(lowest, _MIN_RESTART_GAP)
     max_late_count = 1 + len(numbers) // _VERSIONS_PER_LATE_FILE
     if highest - lowest >= _MIN_RESTART_FALL and len(late_numbers) <= max_late_count:
         for last in reversed(late_numbers):
             restart = min(arrivals[number] for number in numbers if number <= last)
-            if all(arrivals[number] <= restart for number in numbers if number > last):
+            previous = max(arrivals[number] for number in numbers if number > last)
+            # Only a long fall shows a restart that was within the ingest of the higher numbers.
+            if previous < restart or (previous == restart and highest - lowest >= min_span):
                 return last
     gap, last = max(((high - low, low) for low, high in steps), default=(0, 0))
     distances = [lowest + length - highest for length in _CYCLE_LENGTHS if length >= highest]

@@ -59,6 +59,7 @@ class PostgresSource:
             self._refresh_period = float(parameters.pop("refresh_seconds", 3600))
             # An @ after the first ? can end a password that has a ?.
             is_ambiguous = {*"@/"} & {*credentials} or url.remainder.count("@") > address.count("@")
+            is_ambiguous = is_ambiguous or "=" in self._table_name + self._cursor  # A ; for an &.
             if not self._table_name or is_ambiguous or not self._refresh_period > 0:
                 raise ValueError
             parameters = _CONNECTION_DEFAULTS | parameters | {"client_encoding": "UTF8"}
