@@ -18,6 +18,7 @@ from fedspectra.protocol.errors import ConfigurationError, InputError
 from fedspectra.transport import ConnectionPool, failover
 from tests.faults.network import Network
 from tests.support.coordinator.cluster import encode_update
+from tests.support.coordinator.restore.steps import launch_replicas
 from tests.support.operator.replica_changes import (
     run_consortium,
     wait_until_healthy,
@@ -137,3 +138,28 @@ async def test_refused_and_abandoned_changes_leave_the_replicas_as_they_were(tmp
             await remove_replica(operator, "new")
         assert (await operator.get_configuration()).replicas == initial.replicas
         await cluster.run_round(1, "a")
+
+
+@pytest.mark.xfail(
+    reason="The peers ask for the moving replica's log only at its old address",
+    raises=AssertionError,
+    strict=True,
+)
+async def test_replica_restarts_during_a_move_that_keeps_the_machine(tmp_path):
+    async with run_consortium(tmp_path, "a") as (cluster, operator):
+        kit, output = cluster.load_config(2).kit_directory, tmp_path / "output"
+        write_request(kit)
+        [address] = allocate_local_addresses(1)
+        address = replace(address, name=cluster.addresses[2].name)
+        move = asyncio.create_task(move_replica(operator, address, kit / "request.pem", output))
+        await wait_until((output / "kit.json").exists)
+        move.cancel()
+        await asyncio.gather(move, return_exceptions=True)
+        await cluster.stop_replicas(2, 1)
+        shutil.copytree(output, kit, dirs_exist_ok=True)
+
+        await launch_replicas(cluster, 2, 1)
+
+        restarted, reason = cluster.replicas[1], f"no answer from {address.name}"
+        await wait_until(lambda: restarted.is_ready or reason in restarted.describe_unreadiness())
+        assert restarted.is_ready
