@@ -13,7 +13,12 @@ from fedspectra.client.health import Health
 from fedspectra.client.participant import Participant
 from fedspectra.operator import OperatorClient, client
 from fedspectra.operator.applications import read_applications
-from fedspectra.operator.certificates import enroll_banks, renew_bank_certificates, write_request
+from fedspectra.operator.certificates import (
+    enroll_bank,
+    enroll_banks,
+    renew_bank_certificates,
+    write_request,
+)
 from fedspectra.operator.client import EnrollmentRequest
 from fedspectra.pki import layout
 from fedspectra.pki.authority import Authority, encode_certificate, read_certificate
@@ -144,6 +149,13 @@ async def test_repeated_enrollment_suspends_only_the_new_banks(operator):
     await operator.enroll_banks(requests)
     enrollments = await operator.get_enrollments()
     assert (enrollments["c"].suspended, enrollments["d"].suspended) == (False, True)
+
+
+async def test_enrolling_one_bank_again_can_suspend_it(tmp_path, operator):
+    write_request(kit := tmp_path / "kit")
+    for is_suspended in (False, True):
+        await enroll_bank(operator, "c", kit / layout.REQUEST, 1, kit, is_suspended=is_suspended)
+        assert (await operator.get_enrollments())["c"].suspended == is_suspended
 
 
 async def test_banks_with_many_codes_are_enrolled_in_requests_within_the_body_limit(operator):

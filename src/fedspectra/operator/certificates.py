@@ -103,11 +103,14 @@ async def enroll_bank(
 ) -> Digest:
     """Return the key digest from `enroll_banks` with one `Application`."""
     bank = Application(request_path, account_count, output_directory, bank_codes, is_suspended)
-    return (await enroll_banks(operator, {client_id: bank}))[client_id]
+    return (await enroll_banks(operator, {client_id: bank}, suspends_enrolled=True))[client_id]
 
 
 async def enroll_banks(
-    operator: OperatorClient, applications: Mapping[ClientId, Application]
+    operator: OperatorClient,
+    applications: Mapping[ClientId, Application],
+    *,
+    suspends_enrolled: bool = False,
 ) -> dict[ClientId, Digest]:
     """Enroll the key of each signing request, and write the public files of its bank's kit.
 
@@ -147,7 +150,8 @@ async def enroll_banks(
             {
                 name: EnrollmentRequest(count, digests[name], codes, is_suspended)
                 for name, (_, count, _, codes, is_suspended) in applications.items()
-            }
+            },
+            suspends_enrolled=suspends_enrolled,
         )
         [*pool.map(write_kit, applications)]
     return digests

@@ -194,17 +194,20 @@ class OperatorClient:
         if enrollment := _plan_enrollment(client_id, current, request):
             await self._put_enrollment(client_id, enrollment)
 
-    async def enroll_banks(self, requests: Mapping[ClientId, EnrollmentRequest]) -> None:
+    async def enroll_banks(
+        self, requests: Mapping[ClientId, EnrollmentRequest], *, suspends_enrolled: bool = False
+    ) -> None:
         """Do as `enroll` for many banks, in atomic batches. Repeating it changes nothing twice.
 
-        `is_suspended` therefore applies only to a new or readmitted bank.
+        Without `suspends_enrolled`, `is_suspended` applies only to a new or readmitted bank.
         """
         current = await self.get_enrollments()
         changes = [
             (name, enrollment)
             for name, request in requests.items()
             for known in [current.get(name)]
-            for suspends in [request.is_suspended and (known is None or known.revoked)]
+            for may_suspend in [suspends_enrolled or known is None or known.revoked]
+            for suspends in [request.is_suspended and may_suspend]
             if (
                 enrollment := _plan_enrollment(name, known, request._replace(is_suspended=suspends))
             )
