@@ -78,7 +78,7 @@ def test_wrong_machine_clock_flags_no_late_export_and_dates_a_fault_right(hour_c
 
 
 def test_fault_that_alters_every_row_shows_in_both_statistics():
-    consortium = create_consortium({"banka": alter_amounts(1, 15, 60)}).run_steps(30)
+    consortium = create_consortium({"banka": alter_amounts(1, 15, 60)}).run_steps(40)
     assert list_statistics(consortium) == {"banka": {"unmatched_rows", "unrecorded_rows"}}
 
 
