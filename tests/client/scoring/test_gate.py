@@ -276,3 +276,21 @@ async def test_running_client_reports_a_hold_and_follows_a_pin(
         await wait_for_state(7, False, False)
 
     await run_rounds(script, client)
+
+
+async def test_rollback_does_not_wait_for_the_gates_idle_time(
+    files, create_client, run_rounds, monkeypatch
+):
+    monkeypatch.setattr("fedspectra.client.scoring.loops._IDLE_FACTOR", 1e9)
+    monkeypatch.setattr("fedspectra.client.scoring.loops._MAX_IDLE_SECONDS", 3600)
+    client = create_client()
+
+    async def script(run_round):
+        for latest in (
+            files.create_version(4),
+            replace(files.create_version(5), rollback_version=5),
+        ):
+            await run_round(latest)
+            await wait_until(lambda latest=latest: client.health.scoring_version == latest.version)
+
+    await run_rounds(script, client)

@@ -47,9 +47,15 @@ class ScoringLoops:
             latest, newest = get_latest_version(), graphs.get_newest()
             if latest is None or newest is None or newest[0].is_outdated:
                 continue
-            # `model_problem` ends when a missing architecture is installed.
+            # A change of these ends the idle time. `model_problem` ends when a missing
+            # architecture is installed.
             revision = self._gate.read_revision()
-            inputs = revision.pinned, newest[0].feature_names, self._health.model_problem
+            inputs = (
+                revision.pinned,
+                latest.rollback_version,
+                newest[0].feature_names,
+                self._health.model_problem,
+            )
             started_at = time.monotonic()
             if judged_inputs == (inputs, revision.accepted) and (
                 latest is judged_version or started_at < due_at
