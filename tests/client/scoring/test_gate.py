@@ -1,4 +1,6 @@
+import errno
 from dataclasses import replace
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -294,3 +296,28 @@ async def test_rollback_does_not_wait_for_the_gates_idle_time(
             await wait_until(lambda latest=latest: client.health.scoring_version == latest.version)
 
     await run_rounds(script, client)
+
+
+@pytest.mark.xfail(
+    reason="the client can tell other processes only by a rename",
+    raises=AssertionError,
+    strict=True,
+)
+def test_rollback_reaches_other_processes_from_a_read_only_state_directory(bank, monkeypatch):
+    def refuse_write(*_):
+        raise OSError(errno.EROFS, "Read-only file system")
+
+    client_gate, graph = (
+        VersionGate(directory := bank.directory / "state"),
+        bank.graphs.current.graph,
+    )
+    client_gate.select_version(graph, None, bank.model_version)
+    for name in ("rename", "replace"):
+        monkeypatch.setattr(Path, name, refuse_write)
+
+    client_gate.select_version(
+        graph, None, replace(bank.model_version, version=2, rollback_version=2)
+    )
+
+    served = VersionGate(directory).load_serving_version()
+    assert served is None or served.version == 2
