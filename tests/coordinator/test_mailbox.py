@@ -92,6 +92,13 @@ def test_reused_code_leaves_its_former_owner_in_the_same_reply(enrollment, expec
     assert members == {"c": expected_codes, "d": ("8307", "D")}
 
 
+def test_revoked_bank_keeps_the_codes_that_no_other_bank_takes():
+    banks = Banks()
+    cursor = banks.send_request("c", Item("a", b"1")).cursor
+    banks.enrollments["c"] = Enrollment(1, "", revoked=True)
+    assert banks.send_request("a", cursor=cursor, now=60).members == {}
+
+
 def test_items_of_a_revoked_key_are_not_delivered_after_readmission():
     banks = Banks()
     banks.send_request("b", Item("a", b"old key"))

@@ -268,3 +268,9 @@ def test_export_that_corrects_a_fault_of_the_counts_closes_its_incident(
     assert export_window(6) == [[4]] * 2
     assert export_window(0, correction) == export_window(0) == [[]] * 2
     assert export_window(0, correction) == [[4]] * 2
+
+
+@pytest.mark.xfail(reason="a local holiday has the signature of a random drop", strict=True)
+def test_holiday_at_a_few_banks_is_not_flagged(consortium):
+    holiday = {index: {"relative_volume": -0.15} for index in range(4)}
+    assert consortium.run_snapshots(4, holiday) + consortium.run_snapshots(1) == [[]] * 5

@@ -4,6 +4,7 @@ import polars as pl
 import pytest
 
 from fedspectra.coordinator.mailbox import Mailbox
+from fedspectra.protocol.evidence import Cursor
 from tests.support.matching import BANK_IDS, Consortium, create_payments, select_faulty
 
 STEP = pl.col("step")
@@ -19,7 +20,7 @@ FAULTS = {
 
 
 @pytest.mark.parametrize("fault", FAULTS)
-@pytest.mark.parametrize("event", ["restart", "peer_restarts", "new_mailbox", "weekend"])
+@pytest.mark.parametrize("event", ["restart", "upgrade", "peer_restarts", "new_mailbox", "weekend"])
 def test_incident_stays_open_until_its_fault_ends(event, fault):
     pause = PAUSE_STEP_COUNT * (event == "weekend")
     delay = pause * (STEP > EVENT_STEP)
@@ -28,8 +29,13 @@ def test_incident_stays_open_until_its_fault_ends(event, fault):
     )
     consortium = Consortium({"banka": FAULTS[fault](70 + pause)}, payments).run_steps(EVENT_STEP)
     assert consortium.get_incidents().keys() == {"banka"}
-    for name in {"restart": BANK_IDS[:1], "peer_restarts": BANK_IDS[1:4]}.get(event, ()):
-        consortium.network.restart_bank(name)
+    if event == "upgrade":  # A token of release 0.4 has no direction.
+        cursors = consortium.states["banka"].cursors
+        prefix, _, verdict = cursors["matching"].token.rpartition("-")
+        cursors["matching"] = Cursor(f"{prefix}-{int(verdict) & 3}", cursors["matching"].time)
+    if event in ("restart", "upgrade", "peer_restarts"):
+        for name in BANK_IDS[1:4] if event == "peer_restarts" else BANK_IDS[:1]:
+            consortium.network.restart_bank(name)
     if event == "new_mailbox":
         consortium.network.mailbox = Mailbox()
     consortium.run_steps(EVENT_STEP + pause, stride=3).run_steps(110 + pause)

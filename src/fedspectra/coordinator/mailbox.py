@@ -61,8 +61,7 @@ class Mailbox:
         self._member_log: list[ClientId] = []
         self._member_chunks: list[bytes] = []
         self._notes: dict[ClientId, bytes] = {}
-        self._listed_codes: set[str] = set()
-        self._next_refresh_time = -math.inf
+        self._code_owners: dict[str, ClientId] = {}
 
     def handle_request(
         self,
@@ -78,20 +77,11 @@ class Mailbox:
         """
         if (enrollment := enrollments.get(bank)) is None or enrollment.revoked:
             return MailboxReply(cursor=request.cursor)
-        member = self._members.get(bank)
         if request.reads_note:
-            if member:
-                self._register_member(bank, enrollment)
+            if bank in self._members:
+                self._register_member(bank, enrollments)
             return MailboxReply(cursor=request.cursor, note=self._notes.get(bank))
-        is_changed = member is None or member.enrollment is not enrollment
-        # A code that passes to this bank must leave its former owner in the same reply.
-        if now >= self._next_refresh_time or (
-            is_changed and self._listed_codes & enrollment.list_codes(bank)
-        ):
-            self._next_refresh_time = now + _EXPIRY_STEP
-            for name in self._members.keys() & enrollments.keys():
-                self._register_member(name, enrollments[name])
-        member = self._register_member(bank, enrollment)
+        member = self._register_member(bank, enrollments)
         if request.note is not None:
             self._notes[bank] = request.note
         cursor = request.cursor if request.cursor.mailbox_id == self._id else MailboxCursor()
@@ -108,8 +98,10 @@ class Mailbox:
             if byte_count >= MAX_BATCH_BYTES:
                 break
             visited_count += 1
-            sender = enrollments.get(item.bank)
-            if sender and serial >= self._register_member(item.bank, sender).first_serial:
+            if (
+                item.bank in enrollments
+                and serial >= self._register_member(item.bank, enrollments).first_serial
+            ):
                 items.append(item)
                 byte_count += len(item.content) + ITEM_OVERHEAD_BYTES
         last_serial = member.serials[visited_count - 1] if visited_count else cursor.item_serial
@@ -122,8 +114,14 @@ class Mailbox:
             has_more=visited_count < len(member.items),
         )
 
-    def _register_member(self, bank: ClientId, enrollment: Enrollment) -> _Member:
-        """Return the member `bank` with its present `enrollment`. A revoked one has no codes."""
+    def _register_member(
+        self, bank: ClientId, enrollments: Mapping[ClientId, Enrollment]
+    ) -> _Member:
+        """Return the member `bank` with its present enrollment, and take its codes from others.
+
+        A revoked bank keeps its codes until then, since a bank of release 0.4 keeps its counts.
+        """
+        enrollment = enrollments[bank]
         if (member := self._members.get(bank)) is None:
             member = self._members[bank] = _Member()
         if (former := member.enrollment) is enrollment:
@@ -133,16 +131,23 @@ class Mailbox:
             self._remove_items(member, self._serial)
             self._notes.pop(bank, None)
         member.enrollment = enrollment
-        codes = () if enrollment.revoked else tuple(sorted(enrollment.list_codes(bank)))
-        if member.codes != codes:
-            self._listed_codes -= {*member.codes}
-            self._listed_codes |= {*codes}
+        if not enrollment.revoked:
+            self._list_codes(bank, tuple(sorted(enrollment.list_codes(bank))))
+            owners = {self._code_owners.get(code, bank) for code in member.codes}
+            self._code_owners |= dict.fromkeys(member.codes, bank)
+            for owner in sorted(each for each in owners if each != bank and each in enrollments):
+                self._register_member(owner, enrollments)
+                if enrollments[owner].revoked:
+                    self._list_codes(owner, ())
+        return member
+
+    def _list_codes(self, bank: ClientId, codes: tuple[str, ...]) -> None:
+        if (member := self._members[bank]).codes != codes:
             member.codes = codes
             self._member_log.append(bank)
             if not len(self._member_log) % MEMBER_CHUNK_LENGTH:
                 content = msgspec.msgpack.encode(self._list_members(-MEMBER_CHUNK_LENGTH))
                 self._member_chunks.append(zstandard.compress(content))
-        return member
 
     def _list_members(self, start: int) -> dict[ClientId, tuple[str, ...]]:
         return {name: self._members[name].codes for name in self._member_log[start:]}

@@ -80,6 +80,17 @@ class AlarmState:
         level = self._get_level(slot) / weight
         return _find_alarm(ratios, limits, level, recovery_slots, known, parameters)
 
+    def revise_known_fault(self, slot: int, ratios: NDArray[np.float32]) -> KnownFault | None:
+        """Return `known_fault`, which passes to the debits if their `ratios` alone show it.
+
+        Release 0.4 has not recorded the direction of a fault.
+        """
+        if fault := self.known_fault:
+            sums = ratios[: fault.get_age(slot) + 1, :, find_rate_index(fault.rate)].sum(axis=0)
+            if sums[CREDIT] < 0 and sums[DEBIT] > self._parameters.episode_level:
+                self.known_fault = fault._replace(direction=DEBIT)
+        return self.known_fault
+
     def confirm_alarm(
         self, slot: int, ratios: NDArray[np.float32], limits: NDArray[np.float64], weight: float
     ) -> bool:

@@ -272,8 +272,9 @@ class Matcher:
         state, parameters, slot, fault = self._states[holder], self._parameters, self._slot, None
         # An export after a long gap has a higher limit, as it has many jobs.
         limits = parameters.slot_limit * np.cbrt(expectations.export_gaps ** (holder == OWN))
-        weight, known = parameters.own_row_weight if holder == OWN else 1.0, state.known_fault
+        weight = parameters.own_row_weight if holder == OWN else 1.0
         ratios, rows, table = ratios[holder], self._ledger.rows, self._ratio_table
+        known = state.revise_known_fault(slot, ratios)
         alarm = state.find_alarm(slot, ratios, limits, weight, known)
         if alarm.direction != NO_ALARM:
             period = slot - alarm.age, slot - alarm.last_age

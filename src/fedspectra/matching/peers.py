@@ -23,7 +23,7 @@ class Peer:
     index: int
     name: str
     codes: tuple[str, ...]
-    """Empty once the bank is revoked."""
+    """Empty once another bank has taken over from this revoked one."""
     mailbox_id: str = ""
     """The mailbox that has last listed `codes`."""
     key: PairKey | None = None

@@ -58,7 +58,7 @@ class MailboxReply(Message, frozen=True, kw_only=True, omit_defaults=True):
     items: list[Item] = []
     members: dict[ClientId, tuple[str, ...]] = {}
     """The normalized bank codes of the banks that have joined, or whose codes have changed. A
-    revoked bank has none."""
+    revoked bank has none once another has taken one."""
     member_chunks: list[bytes] = []
     """Earlier `members`, each chunk as MessagePack under Zstandard."""
     has_more: bool = False
