@@ -1,3 +1,4 @@
+import json
 import shutil
 import time
 
@@ -6,7 +7,7 @@ import pytest
 from fedspectra.client.standby.directives import load_directives
 from tests.support.client.examples import create_version
 from tests.support.client.state_bank import ACCOUNT_COUNT, Machine
-from tests.support.learning.examples.streams import list_examples
+from tests.support.learning.examples.streams import get_time, list_examples
 
 STEP_SECONDS = 400 * 86_400
 
@@ -75,3 +76,34 @@ def test_examples_of_a_clock_that_was_ahead_expire_by_observed_time(bank, monkey
     assert (
         list_examples(machine.load_examples())["captured_at"].min() > earlier["captured_at"].max()
     )
+
+
+@pytest.mark.xfail(
+    reason="the erasure's cutoff is corrected only when the next version arrives",
+    raises=AssertionError,
+    strict=True,
+)
+def test_new_customer_is_spooled_before_an_erasures_cutoff_is_corrected(machine, monkeypatch):
+    step_clock(monkeypatch, STEP_SECONDS)
+    machine.run_command("erase", 50)
+    step_clock(monkeypatch, 0)
+    machine.bank.deliver_week(range(ACCOUNT_COUNT))
+    machine.ingest()
+    assert "spool" in machine.list_stores_with(50)
+
+
+@pytest.mark.xfail(
+    reason="a record counts as a new customer's by its own timestamp",
+    raises=AssertionError,
+    strict=True,
+)
+def test_erased_record_of_a_producer_that_was_ahead_is_not_read_again(machine):
+    record = json.dumps({"src": 50, "dst": 51, "timestamp": int(get_time(14))})
+    timestamp = int(1000 * (time.time() + 3600))
+    machine.bank.producer.produce("payments", record, partition=0, timestamp=timestamp)
+    machine.bank.producer.flush(30)
+    machine.ingest()
+    machine.run_command("erase", 50)
+    shutil.rmtree(machine.state / "spool")
+    machine.ingest()
+    assert "spool" not in machine.list_stores_with(50)
