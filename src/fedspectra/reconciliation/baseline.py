@@ -68,8 +68,8 @@ def fit_baseline(pairs: Pairs, is_posting: BoolArray) -> Baseline | None:
         return None
     precisions = is_regular / (result.variances + 1e-4)
     effects = (precisions * result.effects).sum(axis=1) / (precisions.sum(axis=1) + 1e-6)
-    deficits, errors = _average_blocks(effects[:, None] - result.effects, result.variances)
-    scatters, scatter_errors = _average_blocks(
+    deficits, errors = average_blocks(effects[:, None] - result.effects, result.variances)
+    scatters, scatter_errors = average_blocks(
         result.scatters, np.where(is_regular, result.scatter_variances, np.inf)
     )
     shares = model.mean_sizes / (model.mean_sizes.sum(axis=0) + 1e-6)
@@ -122,13 +122,13 @@ def _fit_model(pairs: Pairs, weights: FloatArray) -> tuple[PairModel, FloatArray
 
 def _measure_drifts(effects: FloatArray, variances: FloatArray) -> FloatArray:
     """Return `Baseline.drifts` of `effects` [direction, slot]. An hour counts up to 3 errors."""
-    means, errors = _average_blocks(effects, variances, HOUR_SLOTS)
+    means, errors = average_blocks(effects, variances, HOUR_SLOTS)
     totals = errors**2 + TYPICAL_DRIFT**2
     excesses = np.minimum(means**2, 9 * totals) - errors**2
     return np.asarray(np.sqrt(np.average(excesses, axis=1, weights=totals**-2.0).clip(0)))
 
 
-def _average_blocks(
+def average_blocks(
     values: FloatArray, variances: FloatArray, length: int = BLOCK_SLOTS
 ) -> tuple[FloatArray, FloatArray]:
     """Return the mean of each `length` of `values` [direction, slot], and its error."""

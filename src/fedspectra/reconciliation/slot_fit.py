@@ -18,6 +18,7 @@ from fedspectra.reconciliation.links import Mirror, Publication
 from fedspectra.reconciliation.marks import select_slots
 from fedspectra.reconciliation.pairs import Pairs, collect_pairs, has_instant_rows
 from fedspectra.reconciliation.recent_slots import WINDOW_SLOT_COUNT
+from fedspectra.reconciliation.routines import Routines, fit_routines
 from fedspectra.reconciliation.series import CREDIT, HOUR_SLOTS, IRREGULAR, SLOT_COUNT
 
 BASELINE_SLOT_COUNT = 2 * SLOTS_PER_DAY
@@ -39,6 +40,7 @@ class SlotFit(NamedTuple):
     """That of the `Counts` that it was learned from."""
     late_credit_share: float
     """From `predict_late_credits`, less the deficit that `baseline` has learned."""
+    routines: Routines
 
     def predates_fault(self, incidents: IncidentSummary) -> bool:
         """Return whether this fit is usable, and began well before the last of `incidents`."""
@@ -80,7 +82,8 @@ def fit_slots(
     is_usable[-INCOMPLETE_SLOT_COUNT:] = False
     if accepted := incidents.accepted:
         is_usable &= numbers > (accepted.started_at or accepted.ended_at or 0) // SLOT_SECONDS + 2
-    is_selected = _select_healthy_slots(numbers, is_usable, incidents, fault)
+    is_selected = is_healthy = _select_healthy_slots(numbers, is_usable, incidents, fault)
+    all_pairs = pairs._replace(priors=np.ones_like(pairs.priors))
     corrections: FloatArray = np.zeros(2, np.float32)
     if is_selected.sum() < MIN_BASELINE_SLOT_COUNT:
         if previous and previous.predates_fault(incidents):
@@ -109,6 +112,7 @@ def fit_slots(
         corrections,
         publication.counts.is_filtered,
         late_share,
+        fit_routines(all_pairs, baseline, numbers, is_healthy),
     )
 
 

@@ -138,6 +138,7 @@ class SlotScorer:
             daily_dispersion=days.limits.dispersion if days.limits else DEFAULT_DAILY_DISPERSION,
             late_deficits=compute_late_deficits(late_shares),
             copy_rate=incidents.copy_rate,
+            routines=fit.routines.select_slots(end - 1 - np.arange(len(recent.effects))),
         )
         scores = score_counts(recent, fit.baseline, tolerances, incidents.is_flagged)
         silent_rows = count_silent_rows(pairs, scaled, model)

@@ -7,6 +7,7 @@ import numpy as np
 from fedspectra.arrays import BoolArray, FloatArray
 from fedspectra.reconciliation.baseline import Baseline
 from fedspectra.reconciliation.recent_slots import DELAY_FACTOR, RecentSlots
+from fedspectra.reconciliation.routines import Routines
 from fedspectra.reconciliation.series import CREDIT, DEBIT
 from fedspectra.reconciliation.windows import SlotScore, measure_volume_changes, score_windows
 
@@ -51,13 +52,15 @@ class Tolerances(NamedTuple):
     """By direction: the deficit that rows can cause which the baseline's slots got late."""
     copy_rate: float
     """The share of copies that an open incident already accounts for."""
+    routines: Routines
+    """By age."""
 
 
 def score_counts(
     slots: RecentSlots, baseline: Baseline, tolerances: Tolerances, is_flagged: bool
 ) -> dict[str, SlotScore]:
     """Return the statistics of missing, extra and misrouted rows."""
-    inherited_effect, daily_dispersion, late_deficits, copy_rate = tolerances
+    inherited_effect, daily_dispersion, late_deficits, copy_rate, routines = tolerances
     slots = slots._replace(effects=slots.effects - slots.effects.clip(-late_deficits, 0))
     postings, deficit, dispersions = (
         slots.posting_shares,
@@ -81,12 +84,14 @@ def score_counts(
     extra -= extra.clip(
         0, EXTRA_MIX_TOLERANCE * baseline.mismatches.max() + COPY_TOLERANCE * copy_rate
     )
+    extra -= extra.clip(0, routines.excesses[:, None])
     extra -= EXTRA_POSTING_TOLERANCE * postings + DIRECT_DEBIT_TOLERANCE * postings[:, [DEBIT]]
     one_sided = missing - ONE_SIDED_POSTING_TOLERANCE * postings[:, ::-1]
     one_sided -= ONE_SIDED_TOLERANCE * min(
         np.maximum(baseline.mismatches, dispersions / 2).max(), 1
     )
     one_sided -= baseline.routine_deficits + 2 * errors + HOLIDAY_FACTOR * deficit
+    one_sided -= one_sided.clip(0, routines.deficits)
     one_sided[_find_files(slots, FILE_EFFECT) & (not is_flagged)] = 0
     scatter_errors = np.sqrt(
         (MIN_ERROR + SCATTER_ERROR_PER_DISPERSION * dispersions.clip(daily_dispersion / 2)) ** 2
