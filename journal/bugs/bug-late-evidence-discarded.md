@@ -14,6 +14,8 @@ lets a late comparison finish before it advances its clock by 5 minutes.
 Taking each interval once, without waiting for a cursor, was rejected on paper: a daily verdict is produced once, so a refused update would have lost it for a day.
 Starting the exchange at the ingest was left to the mailbox's redesign.
 
+A reviewer showed that a bank which replaces its latest part with each export counted as corrected in every round. A rewrite that follows another now drops nothing.
+
 A replica that could not forward a request answered like an empty mailbox. It now marks that reply, and after three rounds without a complete
 exchange the bank's log and `/readyz` report it.
 

@@ -84,3 +84,14 @@ def test_late_evidence_is_sent_unless_it_is_outdated(changes, names, is_kept, is
         queue.add_evidence(create_evidence(2), basis)
     evidence = queue.attach_evidence(create_update(), create_parts(names)).report.evidence
     assert [i.token for each in evidence.values() for i in each.intervals] == ["1", "2"] * is_kept
+
+
+def test_late_evidence_is_sent_although_each_export_replaces_a_part():
+    queue, bank, counted = EvidenceQueue(), BankState(), []
+    for slot, name in enumerate("bcdefg", 1):
+        queue.observe_entry(bank.copy())
+        parts = create_parts("a" + name)
+        evidence = queue.attach_evidence(create_update(), parts).report.evidence
+        counted += add_evidence(bank, evidence, RoundContext(slot)).get(SOURCE, ())
+        queue.add_evidence(create_evidence(slot), queue.create_basis(parts))
+    assert [each.end_time for each in counted] == [2, 3, 4, 5]

@@ -95,7 +95,7 @@ class Client:
         self._model_version: ModelVersion | None = None
         self._observed_version: int | None = None
         self._saved_version: ModelVersion | None = None
-        self._has_checked_input = False
+        self._has_checked_input = self._is_other_client_active = False
         self._clock_steps, self._shared_origin = ClockSteps(), SharedOrigin()
         self._ingested_source = config.source
         self._source_totals = SourceTotalsWorker(config.feed.allowed_lateness, self._steps)
@@ -221,9 +221,7 @@ class Client:
         model_version = self._import_version(model_version)
         self._start_ingest(model_version)
         timeout = INGEST_SHARE_OF_DEADLINE * model_version.policy.rounds.round_deadline
-        # The other client may have reported a later snapshot, which this one must not undo.
-        entry = model_version.entry or self._entry
-        has_graph = self.graphs.current and not (entry and entry.snapshot == UNKNOWN_SNAPSHOT)
+        has_graph = self.graphs.current and not self._may_lag_other_client(model_version)
         if not await self._steps.wait_for_step("ingest", timeout if has_graph else None):
             logger.warning(
                 "%s: ingest is still running after %g s, so this round trains on older data",
@@ -264,6 +262,14 @@ class Client:
     async def _produce_update_until_done(self, model_version: ModelVersion) -> Update:
         return await self._steps.retry_step("updating", partial(self.produce_update, model_version))
 
+    def _may_lag_other_client(self, model_version: ModelVersion) -> bool:
+        """Return whether the other client may have reported later files than this one has read."""
+        entry = model_version.entry or self._entry
+        if entry is None or not self._is_other_client_active:
+            return False
+        is_unchecked = time.time() - self.health.checked_at > self.health.rounds.round_deadline
+        return entry.snapshot == UNKNOWN_SNAPSHOT or is_unchecked or not self._has_checked_input
+
     async def _add_evidence(self, update: Update) -> Update:
         """Return `update` with the comparisons' evidence, and report one that keeps failing."""
         deadline = time.monotonic() + EVIDENCE_TIMEOUT
@@ -279,6 +285,8 @@ class Client:
     def _import_version(self, model_version: ModelVersion) -> ModelVersion:
         """Return `model_version` with this client's names for the snapshots in its entry."""
         names, entry = self._snapshot_names, model_version.entry
+        if entry is not None:
+            self._is_other_client_active = not names.is_own_number(entry.snapshot)
         if entry is None or names.has_own_names(entry):
             return model_version
         if not names.is_own_number(entry.snapshot):

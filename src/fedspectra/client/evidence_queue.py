@@ -55,6 +55,9 @@ class EvidenceQueue:
         self._lock = threading.Lock()
         self._entry: Contributor | None = None
         self._queues: dict[str, _SourceQueue] = {}
+        self._parts: tuple[TransferPart, ...] = ()
+        self._was_rewritten = False
+        """The snapshot of the previous update, and whether that had replaced rows."""
         self._generation = 0
         """Increases when all evidence is outdated, also that of a running comparison."""
 
@@ -110,12 +113,13 @@ class EvidenceQueue:
         """Return `update`, whose snapshot has `parts`, with the queued evidence."""
         evidence = dict(update.report.evidence)
         with self._lock:
+            is_rewritten = bool(self._parts) and not _has_rows(parts, self._parts)
+            # A bank that replaces a part with each export corrects nothing by that.
+            is_routine = is_rewritten and self._was_rewritten
+            self._parts, self._was_rewritten = parts, is_rewritten
             for source, queue in self._queues.items():
                 queue.items = [
-                    item
-                    for item in queue.items
-                    if item.basis.parts == parts
-                    or find_appended_start(item.basis.parts, parts) is not None
+                    i for i in queue.items if is_routine or _has_rows(parts, i.basis.parts)
                 ]
                 for item in queue.items:
                     item.is_sent = True
@@ -128,6 +132,11 @@ class EvidenceQueue:
 
     def _get_counted_cursor(self, source: str) -> Cursor | None:
         return self._entry.cursors.get(source) if self._entry else None
+
+
+def _has_rows(parts: tuple[TransferPart, ...], earlier: tuple[TransferPart, ...]) -> bool:
+    """Return whether only appends and expiries lead from `earlier` to `parts`."""
+    return earlier == parts or find_appended_start(earlier, parts) is not None
 
 
 def _find_acceptance(entry: Contributor | None) -> int:
