@@ -121,3 +121,32 @@ def test_rows_that_are_dated_ahead_hide_no_fault():
     assert list_statistics(create_consortium({"banka": change_rows}).run_steps(25)).keys() == {
         "banka"
     }
+
+
+def add_phantoms(rate, change=lambda rows: rows):
+    def add_rows(rows):
+        added = rows.filter(select_faulty(rate, 35, 60))
+        return pl.concat([rows, change(added.with_columns(pl.col("amount") + 3.33))])
+
+    return add_rows
+
+
+def test_peer_that_posts_its_debits_every_four_hours_is_healthy_and_hides_no_fault():
+    def post_debits(rows):
+        posting, is_debit = (TRUE_STEP + 47) // 48 * 48, pl.col("src_bank") == "bankb"
+        return rows.with_columns(
+            step=pl.when(is_debit).then(posting.clip(0)).otherwise(STEP),
+            timestamp=pl.when(is_debit).then(START_TIME + 300 * posting - 1).otherwise(TIME),
+        )
+
+    consortium = create_consortium({"banka": add_phantoms(0.15), "bankb": post_debits})
+    assert list_statistics(consortium.run_steps(60)) == {"banka": {"unmatched_rows"}}
+
+
+@pytest.mark.xfail(reason="until their debits are due, these look like new collectors", strict=True)
+def test_phantom_credits_of_three_accounts_are_flagged():
+    def select_accounts(rows):
+        return rows.filter(dst_bank="banka").with_columns(dst=pl.col("end_to_end_id") // 7 % 3)
+
+    consortium = create_consortium({"banka": add_phantoms(0.5, select_accounts)})
+    assert consortium.run_steps(60).get_incidents()

@@ -7,6 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedspectra.matching.collectors import CollectorTable
+from fedspectra.matching.lags import MIN_POSTING_ROW_COUNT, estimate_lag
 from fedspectra.matching.ledger import (
     ACCOUNTS,
     CREDIT,
@@ -77,6 +78,8 @@ class PairHistory(NamedTuple):
     """By holder: the share of its counted credits that precede their debits. It needs `offset`."""
     matches: Records = NO_MATCHES
     rows: Records = NO_ROWS
+    posting_lags: tuple[int, int] = (0, 0)
+    """By holder: the further slots that its credits wait, if all their debits are posted late."""
 
 
 def learn_pair(
@@ -118,7 +121,8 @@ def learn_collectors(
 
     The other arguments are those of `learn_pair`.
     """
-    timed = [each for each in pairs.values() if each.offset is not None]
+    pairs = {peer: each._replace(posting_lags=_find_lags(each)) for peer, each in pairs.items()}
+    timed = [i for i in pairs.values() if i.offset is not None and not i.posting_lags[OWN]]
     matches = np.concatenate([NO_MATCHES, *(each.matches for each in timed)])
     offsets = np.repeat([each.offset or 0 for each in timed], [len(i.matches) for i in timed])
     is_leading = matches["peer_slot"] - matches["own_slot"] > offsets + PROMPT_SLOTS
@@ -141,6 +145,19 @@ def learn_collectors(
             pair = pair._replace(leading_shares=(collectors.leading_share, peer_share))
         results[peer] = pair._replace(rows=NO_ROWS)
     return results
+
+
+def _find_lags(pair: PairHistory) -> tuple[int, int]:
+    """Return the `posting_lags` of `pair`."""
+    lags, matches = [0, 0], pair.matches
+    if pair.offset is not None:
+        delays = matches["peer_slot"].astype(np.int64) - matches["own_slot"] - pair.offset
+        is_own = matches["own_direction"] == CREDIT
+        for holder, each in ((OWN, delays[is_own]), (PEER, -delays[~is_own])):
+            if len(each) >= MIN_POSTING_ROW_COUNT:
+                lag = estimate_lag(np.sort(each))
+                lags[holder] = lag * (lag > PROMPT_SLOTS)
+    return lags[OWN], lags[PEER]
 
 
 def _find_offset(matches: Records) -> int | None:

@@ -14,6 +14,7 @@ _SAMPLE_COUNT, _MAX_EXPORT_SAMPLES = 7, 3
 """A pair's lag is the median of its latest samples, of which one export gives only a few."""
 _MARGIN_SLOTS = 2
 """A longer lag is known only to so many slots, and all rows within it are unmatched."""
+MIN_POSTING_ROW_COUNT = 8
 _NO_SAMPLE = 1 << 30
 _SPREAD_SLOTS = 4
 """An export spreads the rows of one time over so many slots."""
@@ -27,18 +28,21 @@ class PairLags:
         self._samples = np.full((2, 1, _SAMPLE_COUNT), _NO_SAMPLE)
         self.lags = np.zeros((2, 1), np.int64)
         """By [holder, peer]: the slots after the other bank's watermark in which rows get due."""
+        self._matched_slots = np.zeros(1, np.int64)
+        """By peer: the slot of the latest own credit that has matched."""
         self._late_counts = np.zeros((1, 1 + _SPREAD_SLOTS))
         """By peer: decaying counts of the own credits, and of those 0, 1... slots after the lag."""
 
-    def replace_peer(self, peer: int, offset: int) -> None:
-        """Start again with `peer`, whose history has the same rows `offset` slots later."""
+    def replace_peer(self, peer: int, first_lags: tuple[int, int]) -> None:
+        """Start again with `peer`, whose history shows the `first_lags` by holder."""
         if (added_count := peer + 1 - len(self._late_counts)) > 0:
             padding = (0, 0), (0, added_count), (0, 0)
             self._samples = np.pad(self._samples, padding, constant_values=_NO_SAMPLE)
             self.lags = np.pad(self.lags, padding[:2])
+            self._matched_slots = np.pad(self._matched_slots, padding[1])
             self._late_counts = np.pad(self._late_counts, padding[1:])
         self._samples[:, peer] = _NO_SAMPLE
-        self._samples[:, peer, 0] = lags = np.maximum((offset, -offset), 0)
+        self._samples[:, peer, 0] = lags = np.maximum(first_lags, 0)
         self.lags[:, peer] = lags + _MARGIN_SLOTS * (lags > _MARGIN_SLOTS)
 
     def record_matches(
@@ -52,6 +56,7 @@ class PairLags:
         """Record that the ledger of `rows` got `added`, which resulted in `matches`.
 
         Return whether each match is an own credit that preceded its debit by more than the lag.
+        Many such credits that no later one has overtaken show a late peer instead.
 
         Args:
             is_collector: By match: whether its own row's account is a known collector.
@@ -60,7 +65,13 @@ class PairLags:
         _count_late_credits(
             rows, added, matches, watermarks[OWN] - self.lags[OWN], self._late_counts
         )
-        return _add_samples(rows, matches, is_collector, watermarks, self._samples, self.lags)
+        is_leading = _add_samples(rows, matches, is_collector, watermarks, self._samples, self.lags)
+        peers, slots = matches["peer"], matches["own_slot"]
+        is_overtaken = slots + PROMPT_SLOTS < self._matched_slots[peers]
+        is_credit = matches["own_direction"] == CREDIT
+        np.maximum.at(self._matched_slots, peers[is_credit], slots[is_credit])
+        counts = np.bincount(peers[is_leading], minlength=len(self._matched_slots))
+        return np.asarray(is_leading & (is_overtaken | (counts[peers] < MIN_POSTING_ROW_COUNT)))
 
     def compute_late_shares(self) -> NDArray[np.float64]:
         """Return the share of the own credits that are still late, by [peer, slots since due].
@@ -70,6 +81,19 @@ class PairLags:
         counts = self._late_counts
         counts = counts + _PRIOR_ROWS * counts.sum(0) / (counts[:, 0].sum() + 1)
         return np.asarray(counts[:, 1:] / (counts[:, :1] + 1))
+
+
+@compile_kernel
+def estimate_lag(sorted_delays: NDArray[np.int64]) -> int:
+    """Return the lag that the delays of some credits' debits show.
+
+    It is that of the first quarter. If those are late too, the other bank posts in batches, and it
+    is that of nearly all.
+    """
+    quartile = sorted_delays[len(sorted_delays) // 4]
+    return int(
+        sorted_delays[len(sorted_delays) * 19 // 20] if quartile > _MARGIN_SLOTS else quartile
+    )
 
 
 @compile_kernel
@@ -105,9 +129,9 @@ def _add_samples(
         while stop < key_count and keys[stop] >> 32 == pair:
             stop += 1
         latest, count = samples[pair & 1, pair >> 1], min(stop - start, _MAX_EXPORT_SAMPLES)
+        sample = estimate_lag(keys[start:stop] & 0xFFFFFFFF)
         for index in range(_SAMPLE_COUNT - 1, -1, -1):
-            quartile = keys[start + (stop - start) // 4] & 0xFFFFFFFF
-            latest[index] = latest[index - count] if index >= count else quartile
+            latest[index] = latest[index - count] if index >= count else sample
         lag = np.sort(latest)[np.count_nonzero(latest != _NO_SAMPLE) // 2]
         lags[pair & 1, pair >> 1] = lag + _MARGIN_SLOTS * (lag > _MARGIN_SLOTS)
     return is_leading

@@ -102,7 +102,8 @@ class Matcher:
         peer_count, slot = max(pairs) + 1, self._slot
         for peer, pair in pairs.items():
             offset = 0 if pair.offset is None else pair.offset + idle_slot_count
-            self._lags.replace_peer(peer, offset)
+            own_lag, peer_lag = pair.posting_lags
+            self._lags.replace_peer(peer, (own_lag + offset, peer_lag - offset))
             self._record_late_matches(pair.matches, pair.offset or 0)
         self._counts = _extend_array(self._counts, peer_count)
         self._peer_episodes = _extend_array(self._peer_episodes, peer_count)
