@@ -1,4 +1,5 @@
 import asyncio
+import dataclasses
 
 import numpy as np
 import pytest
@@ -223,3 +224,21 @@ async def test_withdrawn_rollback_is_audited_and_not_reported_as_applied(tmp_pat
         assert detail.startswith("withdrew the pending rollback, rounds.round_deadline")
         with pytest.raises(InputError, match="has withdrawn"):
             await describe_model_change(operator, proposal, 1)
+
+
+async def test_lagging_replica_catches_up_before_it_refuses_an_update_as_too_large(
+    tmp_path, monkeypatch
+):
+    async with run_consortium(tmp_path) as consortium:
+        await consortium.switch_model(LARGER)
+        replica = consortium.cluster.replicas[0]
+        latest, synchronize = replica.chain.latest, replica.synchronize
+
+        async def catch_up():
+            replica.chain.latest = latest
+            await synchronize()
+
+        replica.chain.latest = dataclasses.replace(latest, model=await replica.chain.read_model(0))
+        monkeypatch.setattr(replica, "synchronize", catch_up)
+
+        assert (await consortium.submit("a", 3, LARGER)).round == 2

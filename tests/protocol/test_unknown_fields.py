@@ -30,3 +30,8 @@ def test_only_replies_may_have_unknown_fields_at_any_depth():
 def test_malformed_reply_is_refused(content):
     with pytest.raises(ProtocolError, match="malformed"):
         decode_reply(content, Leaf)
+
+
+def test_deeply_nested_json_is_a_protocol_error():
+    with pytest.raises(ProtocolError):
+        decode_message(b"[" * 100_000 + b"]" * 100_000, object)

@@ -110,13 +110,30 @@ async def test_restore_without_a_file_is_ready_beside_a_silent_replica(tmp_path,
         assert await read_directives(cluster, 1) == b""
 
 
-async def test_replica_adds_the_directives_that_a_restore_has_not_read(tmp_path):
+def remove_bank_records(directory):
+    """Leave the checkpoint in `directory` as release 0.4 writes it."""
+    saved = read_checkpoint(directory)
+    state = replace(saved.state, certificates=UNSET, directives=UNSET)
+    save_checkpoint(DiskStore(directory), replace(saved, state=state), retires_previous=False)
+
+
+ONLY_IN_ETCD = pytest.mark.xfail(
+    reason="A joining replica reads only its checkpoint, in which release 0.4 has no directives",
+    raises=AssertionError,
+    strict=True,
+)
+
+
+@pytest.mark.parametrize("is_release_0_4", [False, pytest.param(True, marks=ONLY_IN_ETCD)])
+async def test_replica_adds_the_directives_that_a_restore_has_not_read(tmp_path, is_release_0_4):
     async with run_cluster(tmp_path, {"a": 1}, 3) as cluster:
         await cluster.request("a", "POST", DIRECTIVES_PATH, b"earlier")
         await synchronize_disks(cluster)
         await cluster.stop_replicas(0)
         await cluster.request("a", "POST", DIRECTIVES_PATH, b"later")
         await stop_cluster(cluster)
+        for index in range(3) if is_release_0_4 else ():
+            remove_bank_records(cluster.get_data_directory(index))
         await restore_cluster(cluster, 100)
         assert await read_directives(cluster, 0) == b"later"
 
@@ -125,8 +142,6 @@ async def test_restore_reads_the_directives_that_a_checkpoint_of_release_0_4_lac
     async with run_cluster(tmp_path, {"a": 1}) as cluster:
         await cluster.request("a", "POST", DIRECTIVES_PATH, b"erasures")
         await stop_cluster(cluster)
-        saved = read_checkpoint(directory := cluster.get_data_directory(0))
-        state = replace(saved.state, certificates=UNSET, directives=UNSET)
-        save_checkpoint(DiskStore(directory), replace(saved, state=state), retires_previous=False)
+        remove_bank_records(cluster.get_data_directory(0))
         await restore_cluster(cluster, 100)
         assert await read_directives(cluster, 0) == b"erasures"
