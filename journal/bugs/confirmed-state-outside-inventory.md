@@ -14,6 +14,6 @@ An input whose audit records of a bank include another's supersedes it. Otherwis
 A model that reviewed the first version found four gaps, now closed. A restore without one file waited for a silent peer. A replica that was no input did not add its later
 record. The data directories of 0.4 have the records only in etcd. And every `enroll` counted as a change of the codes and the suspension.
 
-**Cost.** A checkpoint grows by each bank's PEM certificate, and a write of directives costs one checkpoint. Between branches, the replicas' clocks decide.
+**Cost.** A checkpoint grows by each bank's PEM certificate, and a write of directives costs one checkpoint. Between branches, the replicas' clocks decide. A restore of 0.4's data reads etcd's database without its log, which can lack the last moments before a stop.
 
 **Test.** `tests/coordinator/api/test_directives.py`, `tests/coordinator/restore/test_replicated_state.py`, `test_merged_enrollments.py`.

@@ -14,6 +14,7 @@ from fedspectra.coordinator.storage.directives import KEPT_FILE_COUNT
 from fedspectra.coordinator.storage.disk import DiskStore
 from fedspectra.protocol.bank_records import DIRECTIVES_PATH, MAX_DIRECTIVES_BYTES
 from tests.support.coordinator.cluster import run_cluster
+from tests.support.coordinator.etcd.root_header import commit_database
 from tests.support.coordinator.restore.steps import (
     back_up,
     restore_cluster,
@@ -141,6 +142,7 @@ async def test_replica_adds_the_directives_that_a_restore_has_not_read(tmp_path,
 async def test_restore_reads_the_directives_that_a_checkpoint_of_release_0_4_lacks(tmp_path):
     async with run_cluster(tmp_path, {"a": 1}) as cluster:
         await cluster.request("a", "POST", DIRECTIVES_PATH, b"erasures")
+        await commit_database(cluster.replicas[0].member.gateway)
         await stop_cluster(cluster)
         remove_bank_records(cluster.get_data_directory(0))
         await restore_cluster(cluster, 100)
