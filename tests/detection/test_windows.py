@@ -274,3 +274,15 @@ def test_export_that_corrects_a_fault_of_the_counts_closes_its_incident(
 def test_holiday_at_a_few_banks_is_not_flagged(consortium):
     holiday = {index: {"relative_volume": -0.15} for index in range(4)}
     assert consortium.run_snapshots(4, holiday) + consortium.run_snapshots(1) == [[]] * 5
+
+
+@pytest.mark.xfail(reason="an acquirer's equal payments have the signature of copies", strict=True)
+def test_bank_with_many_equal_payments_from_its_first_export_is_not_flagged():
+    common = {"near_copies": 0.002, "far_copies": 0.005, "equal_amounts": 0.01, "double_pairs": 0.0}
+    acquirer = {
+        "near_copies": 0.06,
+        "far_copies": 0.08,
+        "equal_amounts": 0.12,
+        "double_pairs": 0.06,
+    }
+    assert Consortium().run_snapshots(4, {4: acquirer}, common) == [[]] * 4

@@ -7,7 +7,7 @@ import pytest
 from fedspectra.signature.feed.schedule import FeedSchedule
 from tests.support.signature.stream.corrections import FAULTY_STEPS, replace_parts, run_fault
 from tests.support.signature.stream.feeds import HISTORY_END
-from tests.support.signature.stream.running_bank import DST, SRC, RunningBank, sample_share
+from tests.support.signature.stream.running_bank import RunningBank, sample_share
 
 
 def write_without_poll(bank, rows):
@@ -41,24 +41,21 @@ def test_copies_at_the_start_of_a_backlog_end_there(tmp_path):
 
 def test_rate_of_phantoms_is_right_where_few_pairs_are_new(tmp_path):
     def keep_usual_pairs(rows):
-        is_usual = pl.struct("timestamp", "amount").hash() % 100 >= 8
-        account = pl.min_horizontal(SRC, DST) % 500
-        return rows.with_columns(
-            src=pl.when(is_usual).then(account).otherwise(SRC),
-            dst=pl.when(is_usual).then(account + 10_000).otherwise(DST),
-        )
+        payment = pl.struct("timestamp", "amount")
+        account, other = (payment.hash(2) % 3000, payment.hash(2) // 3000 % 50_000)
+        partner = pl.when(payment.hash() % 100 >= 12).then(account).otherwise(other)
+        return rows.with_columns(src=account.cast(pl.Int64), dst=10_000 + partner.cast(pl.Int64))
 
     def add_phantoms(rows):
         added = sample_share(rows := keep_usual_pairs(rows), 0.2)
         payees = np.random.default_rng(len(added)).permutation(added["dst"])
         return pl.concat([rows, added.with_columns(pl.col("amount") + 1, dst=payees)])
 
-    bank = RunningBank(tmp_path, prepare_history=keep_usual_pairs, rows_per_slot=400)
+    bank = RunningBank(tmp_path, prepare_history=keep_usual_pairs, rows_per_slot=100)
     bank.run_steps(4, keep_usual_pairs)
-    entries = bank.run_steps(12, add_phantoms)
-    scores = [i.scores["dormant_pairs"] for e in entries for i in e.evidence["stream"].intervals]
-    rates = [each.rate or each.deviation * each.standard_error for each in scores]
-    assert 0.1 <= np.mean(rates) <= 0.4
+    (incident,) = bank.run_steps(12, add_phantoms)[-1].incidents
+    assert "dormant_pairs" in incident.evidence
+    assert 0.1 <= incident.rate <= 0.4
 
 
 def test_client_that_scores_only_the_corrected_rows_keeps_the_correction(tmp_path):
