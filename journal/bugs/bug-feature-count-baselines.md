@@ -1,13 +1,14 @@
-# The baselines of the feature counts flag healthy banks (open)
+# The baselines of the feature counts flagged healthy banks
 
 `pilot/filled_column_flags_healthy_bank` and `pilot/removed_faulty_column_keeps_bank_flagged`. Found by a model testing release 0.4.
 
-| Symptom | Cause | Planned fix |
+| Symptom | Cause | Fix, in weighting rules 5 |
 |---|---|---|
-| A bank that fills an empty column with flags or categories gets a `features` incident | `binary_features` omits empty columns, so it rises | Raise the expected count by the fall of `constant_features` |
-| The incident stays after the operator removes the faulty feature | The new schema shifts the alarmed baseline to -1 | Shift no alarmed baseline down, and none below 0 |
+| A bank that filled an empty column with flags or categories got a `features` incident | `binary_features` omits empty columns, so it rose | Its baseline rises as far as `constant_features` falls at the same time |
+| The incident stayed after the operator removed the faulty feature | The new schema shifted the alarmed baseline to -1 | No alarmed baseline is shifted down, and none stays below 0, which also ends 0.4's incidents |
 
-Both change the weighting rules, after which `verify` no longer recomputes the suspicions of 0.4's versions. They wait for the other changes of the detector's rules, so that this cost is paid once.
-`accept-baseline` ends both incidents.
+**Cost.** If a healthy constant feature is removed during an incident, the count no longer shows the faulty one. The bank's own test of its columns still reports an emptied column.
 
-**Expected failures.** `tests/detection/test_account_baselines.py`
+**Not covered.** A column that is filled with a very rare flag stays constant, so it still raises `binary_features` alone.
+
+**Test.** `tests/detection/test_account_baselines.py`

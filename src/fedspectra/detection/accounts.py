@@ -29,6 +29,7 @@ from fedspectra.protocol.signature import (
 
 COLUMN_STATISTIC = "feature_columns"
 """The name in the evidence of a bank that has found faulty feature columns itself."""
+_COUNT_NAMES = ("binary_features", "constant_features")
 
 
 class AccountRecord(Message, frozen=True, kw_only=True, omit_defaults=True):
@@ -136,8 +137,7 @@ class AccountDetector:
         self, record: AccountRecord, scores: Signature, snapshot: int
     ) -> tuple[AccountRecord, list[Finding]]:
         """Return `record` after the `scores` of `snapshot`, and the findings that are alarmed."""
-        if offsets := find_schema_offsets(record.latest, scores):
-            record = replace(record, baseline=shift_signature(record.baseline, offsets))
+        record = replace(record, baseline=_adjust_baseline(record, scores))
         baseline, alarms, findings = dict(record.baseline), {}, []
         for test in ACCOUNT_TESTS:
             name = test.name
@@ -176,6 +176,20 @@ class AccountDetector:
                 / math.sqrt(threshold**2 + (PARAMETERS.account_spread_multiple * spread) ** 2),
             )
         return level
+
+
+def _adjust_baseline(record: AccountRecord, scores: Signature) -> Signature:
+    """Return the baseline of `record`, moved by the changes in `scores` that are no fault."""
+    if offsets := find_schema_offsets(record.latest, scores):
+        # An alarmed count falls if its faulty feature is removed, which must end the alarm.
+        for name in offsets.keys() & record.alarms.keys() & {*_COUNT_NAMES}:
+            offsets[name] = max(offsets[name], 0)
+    elif all(name in scores and name in record.latest for name in _COUNT_NAMES):
+        # An empty feature is constant but not binary. Filling it with flags reverses both.
+        binary_rise, constant_rise = (scores[name] - record.latest[name] for name in _COUNT_NAMES)
+        offsets = {"binary_features": max(min(binary_rise, -constant_rise), 0)}
+    baseline = shift_signature(record.baseline, offsets)
+    return baseline | {name: max(baseline[name], 0.0) for name in _COUNT_NAMES if name in baseline}
 
 
 def list_column_findings(

@@ -132,6 +132,12 @@ class Accounts:
 
     def assess_scores(self, scores: dict, references: dict) -> list[Finding]:
         """`references` has the center and the spread of each statistic."""
+        rise, fall = (
+            sign * (scores.get(name, math.nan) - self.latest.get(name, math.nan))
+            for sign, name in ((1, "binary_features"), (-1, "constant_features"))
+        )
+        if rise > 0 and fall > 0 and "binary_features" in self.baseline:
+            self.baseline["binary_features"] += min(rise, fall)
         findings, self.latest = [], scores
         for name, kind in ACCOUNT_KINDS.items():
             level = 0.5
