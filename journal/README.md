@@ -3,8 +3,11 @@
 One file per design decision, with the options that lost and their numbers. An entry can describe code that a
 later one replaced. [Targets](targets.md) has each target beside its measurement, and [`bugs/`](bugs) a note per bug.
 
+[The bug round of release 0.5](bug-round.md) lists its bugs, and [full size](full-size.md) shows where a round's time goes.
+
 ## Detection
 
+- [Who books first, and each pair's lag](who-books-first.md)
 - [Backtest, the verdict of `inspect`, and refused files](backtest.md)
 - [The baseline](baseline.md)
 - [A generator of a whole clearing network, written without knowledge of the detector](clearing-network-generator.md)
@@ -45,6 +48,9 @@ later one replaced. [Targets](targets.md) has each target beside its measurement
 
 ## Inputs, model and scores
 
+- [A bank's state: damage, restores, erasures and clocks](bank-state.md)
+- [Reading records: types, one schema, and bad rows](records-and-spools.md)
+- [One selection of the scoring version](version-selection.md)
 - [Adapting the shared model to a bank](adaptation.md)
 - [Inference and repair beside rounds, in bounded memory](background-work.md)
 - [When a bank ingests and repairs](bank-loop.md)
@@ -76,6 +82,8 @@ later one replaced. [Targets](targets.md) has each target beside its measurement
 
 ## Replicas, rounds and recovery
 
+- [Bounding what one bank can occupy](request-limits.md)
+- [The lineage in each header](version-lineage.md)
 - [Suspending a bank](bank-suspension.md)
 - [A standby client, and a bank's backup](standby.md)
 - [Administering 10,000 banks](administration.md)
