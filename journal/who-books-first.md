@@ -41,6 +41,10 @@ A round's mean CPU time at the busiest bank rose from 13 to 17 ms, on a loaded m
 - **A lagging peer's credits passed for batches,** which hid a drop at the prompt bank.
 - **One row per account and 3 hours** ended an alarm of copies at a few accounts. The rule is off during an alarm.
 
+- **A peer that posts all its debits every 4 hours** made collectors of ordinary accounts, and hid phantoms. A reviewer found that. Such a pair now has a long lag instead: a posting's credits
+  lead only if later ones of the pair have overtaken them. `mixed_rails` stayed at 0 and 4.
+- **Invented credits of three accounts** were never flagged, where 0.4 took 4 parts. At a bank without direct debits they now count after 3 hours. At the others they are still missed.
+
 ## Cost and open work
 Both faults that `mixed_rails` lost began in the history, at 5% and 10%, which pending direct debits can explain. A replay of the same accounts is flagged later: 10 steps for 1.
 

@@ -14,7 +14,8 @@ lets a late comparison finish before it advances its clock by 5 minutes.
 Taking each interval once, without waiting for a cursor, was rejected on paper: a daily verdict is produced once, so a refused update would have lost it for a day.
 Starting the exchange at the ingest was left to the mailbox's redesign.
 
-A reviewer showed that a bank which replaces its latest part with each export counted as corrected in every round. A rewrite that follows another now drops nothing.
+A bank that replaces its latest part with each export would count as corrected in every round, so a rewrite that follows another drops nothing. Only a unit test shows that.
+It concerns daily verdicts and control totals: as in 0.4, such a bank has no slot scores and no matching at any delay.
 
 A replica that could not forward a request answered like an empty mailbox. It now marks that reply, and after three rounds without a complete
 exchange the bank's log and `/readyz` report it.

@@ -125,7 +125,7 @@ def test_rows_that_are_dated_ahead_hide_no_fault():
 
 def add_phantoms(rate, change=lambda rows: rows):
     def add_rows(rows):
-        added = rows.filter(select_faulty(rate, 35, 60))
+        added = rows.filter(select_faulty(rate, 35, 80))
         return pl.concat([rows, change(added.with_columns(pl.col("amount") + 3.33))])
 
     return add_rows
@@ -143,10 +143,19 @@ def test_peer_that_posts_its_debits_every_four_hours_is_healthy_and_hides_no_fau
     assert list_statistics(consortium.run_steps(60)) == {"banka": {"unmatched_rows"}}
 
 
-@pytest.mark.xfail(reason="until their debits are due, these look like new collectors", strict=True)
-def test_phantom_credits_of_three_accounts_are_flagged():
+@pytest.mark.parametrize(
+    "last_step",
+    [
+        80,
+        pytest.param(
+            50, marks=pytest.mark.xfail(reason="a new collector's look alike", strict=True)
+        ),
+    ],
+)
+def test_phantom_credits_of_three_accounts_are_flagged(last_step):
     def select_accounts(rows):
         return rows.filter(dst_bank="banka").with_columns(dst=pl.col("end_to_end_id") // 7 % 3)
 
-    consortium = create_consortium({"banka": add_phantoms(0.5, select_accounts)})
-    assert consortium.run_steps(60).get_incidents()
+    changes = {"banka": add_phantoms(0.5, select_accounts)}
+    consortium = create_consortium(changes, create_payments(6, 100, last_step))
+    assert consortium.run_steps(last_step).get_incidents()

@@ -15,6 +15,8 @@ from fedspectra.protocol.evidence import SLOTS_PER_DAY
 _MAX_TABLE_BITS, _CELLS_PER_ACCOUNT = 20, 8
 _MIN_LEADING_SHARE = 0.05
 """An account is a collector if this share of its matched credits came first."""
+_MIN_BANK_SHARE = 0.005
+"""A bank has direct debits if this share of all its matched credits came first."""
 _MAX_COUNT = 1 << 14
 _MEAN_AGE_SLOTS = 2 * SLOTS_PER_DAY
 _PRIOR_CREDITS = 20
@@ -76,10 +78,11 @@ def exclude_collections(rows: Records, counts: NDArray[np.uint16], has_fault: bo
     """Take the `series` from those own credits of the rated `rows` that can be direct debits.
 
     They are those of collectors, and those that follow an unmatched one of their account. So a new
-    collector's file counts as one row. If the bank `has_fault`, those others all count, since the
-    fault may be confined to their accounts.
+    collector's file counts as one row. Those others all count if the bank `has_fault`, which may be
+    confined to their accounts, or if they go on for longer at a bank without direct debits.
     """
     next_slots = np.zeros(len(counts), np.int32)
+    has_collectors = counts[:, _LEADING].sum() > _MIN_BANK_SHARE * counts[:, _MATCHED].sum()
     for row in rows:
         if row["holder"] != OWN or row["direction"] != CREDIT:
             continue
@@ -89,7 +92,8 @@ def exclude_collections(rows: Records, counts: NDArray[np.uint16], has_fault: bo
         elif row["slot"] < next_slots[account] and not has_fault:
             row["series"] = NO_SERIES
         elif row["series"] != NO_SERIES and row["state"] == UNMATCHED:
-            next_slots[account] = row["slot"] + _REPEAT_SLOTS
+            can_collect = has_collectors or not next_slots[account]
+            next_slots[account] = row["slot"] + _REPEAT_SLOTS * can_collect
 
 
 @compile_inline_kernel
