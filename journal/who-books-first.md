@@ -34,6 +34,11 @@ One run each, on tuning seeds. The steps are cumulative.
 On `instant_rail:1:scale=0.5`, which has no direct debits, the third step caught the same 8 of 8 faults as 0.4, seven in the same step and one 8 steps later.
 A round's mean CPU time at the busiest bank rose from 13 to 17 ms, on a loaded machine.
 
+## Unused seeds
+One run of 0ce28a54 with the whole detector, on the seeds 101 to 103 of the same `clearing_network`: 18 of 19 faults caught, and **3 false alarms in 152 bank-days, or 7.9 per 400.**
+The target of 2 is missed, though the sample is small. None was `unmatched_rows`. All were `unrecorded_rows` in seed 103: bank_000 at the steps 44 and 507, and bank_018 at 240.
+Release 0.4 was not run on all of these seeds.
+
 ## What failed, and wrong guesses
 - **Letting old credits match exposed the test of the history.** Its usual share had included each weekend's expired direct debits, and so had excused the pending ones by accident.
 - **8-bit counts forgot a busy collector within a day,** because the history's last day has only its prompt matches.
