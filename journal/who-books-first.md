@@ -37,7 +37,8 @@ A round's mean CPU time at the busiest bank rose from 13 to 17 ms, on a loaded m
 ## Unused seeds
 One run of 0ce28a54 with the whole detector, on the seeds 101 to 103 of the same `clearing_network`: 18 of 19 faults caught, and **3 false alarms in 152 bank-days, or 7.9 per 400.**
 The target of 2 is missed, though the sample is small. None was `unmatched_rows`. All were `unrecorded_rows` in seed 103: bank_000 at the steps 44 and 507, and bank_018 at 240.
-Release 0.4 was not run on all of these seeds.
+Release 0.4 was run on seed 103 alone. It had one false `unmatched_rows` there and none of these three, so **the changes above cause them,** in a way that is not diagnosed.
+Matching alone, without the banks' incidents, does not raise the first.
 
 ## What failed, and wrong guesses
 - **Letting old credits match exposed the test of the history.** Its usual share had included each weekend's expired direct debits, and so had excused the pending ones by accident.

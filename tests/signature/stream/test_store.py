@@ -165,5 +165,7 @@ def test_accepted_change_becomes_the_baseline(bank):
         Incident(kind="duplicate", rate=1, evidence={}, is_accepted=True, **times, **versions),
     )
     report = bank.append_part(3)
-    assert not report.feed.has_baseline and not report.intervals[-2].scores
+    assert not report.feed.has_baseline
+    unrelated_names = {"reversed_roles", "reversed_pairs", "scaled_amounts"}
+    assert report.intervals[-2].scores.keys() == unrelated_names
     assert all(score.deviation <= 0 for score in report.intervals[-1].scores.values())
