@@ -146,6 +146,25 @@ def test_distinct_replies_have_a_budget_that_the_latest_model_bypasses(monkeypat
     assert tracker.byte_count == 0
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="four slow readers of different files fill the reply budget, so other banks get 503",
+)
+def test_four_slow_readers_do_not_block_the_large_reply_of_another_bank(monkeypatch):
+    party_budget_bytes = 2 * LARGE_REPLY_BYTES
+    budget_bytes = replies.REPLY_BUDGET_BYTES * party_budget_bytes // replies._PARTY_BUDGET_BYTES
+    monkeypatch.setattr(replies, "REPLY_BUDGET_BYTES", budget_bytes)
+    monkeypatch.setattr(replies, "_PARTY_BUDGET_BYTES", party_budget_bytes)
+    tracker, refused_banks = replies.ReplyTracker(lambda _: None), []
+    for bank in "abcde":
+        try:
+            create_reply(tracker, bank, bank.encode() * party_budget_bytes)
+        except UnavailableError:
+            refused_banks.append(bank)
+    assert "e" not in refused_banks
+
+
 async def test_mailbox_items_and_searched_manifests_cost_tokens(tmp_path, monkeypatch):
     monkeypatch.setattr(limits, "REQUEST_RATE", 0.0)
     monkeypatch.setattr(chain, "DECODED_BYTES_PER_TOKEN", 1)

@@ -5,10 +5,13 @@ import itertools
 import pytest
 from msgspec.structs import replace
 
+from fedspectra.coordinator.audit import read_audit_log
 from fedspectra.coordinator.enrollment import describe_change
 from fedspectra.coordinator.restore.operator_changes import merge_operator_states
+from fedspectra.operator.client import OperatorClient
 from fedspectra.protocol.kit import Enrollment
 from fedspectra.protocol.operator import AuditRecord, OperatorState
+from tests.support.coordinator.cluster import run_cluster
 
 OLD_KEY, NEW_KEY = "0" * 64, "1" * 64
 SUSPEND, RESUME, RESIZE = {"suspended": True}, {"suspended": False}, {"account_count": 50}
@@ -53,3 +56,35 @@ def test_new_account_count_keeps_the_codes_of_another_branch():
     states = [create_state({2: {"bank_codes": ("C",)}}), create_state({3: RESIZE})]
     bank = merge_operator_states(states).enrollments["a"]
     assert (bank.bank_codes, bank.account_count) == (("C",), 50)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="`revoke` of a revoked bank writes no audit record, so the earlier readmission wins",
+)
+async def test_repeated_revocation_overrides_an_earlier_readmission_of_another_branch(tmp_path):
+    async with (
+        run_cluster(tmp_path, {"a": 10, "b": 10}) as cluster,
+        OperatorClient(cluster.get_kit_directory("operator")) as operator,
+    ):
+
+        async def read_state():
+            audit_log = await read_audit_log(cluster.replicas[0].member.gateway)
+            return OperatorState(enrollments=await operator.get_enrollments(), audit_log=audit_log)
+
+        await operator.revoke("a")
+        common = await read_state()
+        await operator.revoke("a")
+        revoked_again = await read_state()
+
+    current, revocation = common.enrollments["a"], common.audit_log[-1]
+    enrollment = replace(current, **READMIT, change_count=current.change_count + 1)
+    action, detail = describe_change(current, enrollment)
+    recorded_at = revocation.recorded_at + 1e-6  # Between the two `revoke` commands.
+    readmission = replace(revocation, recorded_at=recorded_at, action=action, detail=detail)
+    readmitted = OperatorState(
+        enrollments=common.enrollments | {"a": enrollment},
+        audit_log=(*common.audit_log, readmission),
+    )
+    assert merge_operator_states([revoked_again, readmitted]).enrollments["a"].revoked

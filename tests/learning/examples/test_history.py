@@ -54,6 +54,27 @@ def test_labels_of_a_downtime_get_examples_of_the_day_before_them():
     assert np.isin(entries["key"], table["key"][(lead_times > 0) & (lead_times <= 86_400)]).all()
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="an undated label is captured only from the snapshot before the downtime",
+)
+def test_undated_labels_of_a_downtime_get_examples_with_its_transfers():
+    previous, examples = replay_weeks(42, is_dated=False)
+    graph = TIMELINE.build_snapshot(52, is_dated=False)
+    examples = advance_examples(examples, graph, previous, MODEL)
+    labelled = TIMELINE.accounts.filter(
+        pl.col("labelled_at").is_between(get_time(43), get_time(52))
+    )
+    keys = compute_node_keys(labelled["account_id"])
+    keys = keys[has_transfers(graph, find_account_rows(graph, keys))]
+    table = list_examples(examples)
+    lead_times = examples.log.find_entries(table["key"])["time"] - table["cutoff"]
+    if len(keys) <= 5 or not np.isin(keys, table["key"][lead_times > 0]).all():
+        pytest.fail("the scenario needs more than 5 new labels, each with an example before it")
+    assert np.isin(keys, table["key"][(lead_times > 0) & (table["cutoff"] > get_time(42))]).all()
+
+
 def test_undated_label_keeps_its_arrival_time_through_a_rebuild():
     _, examples = replay_weeks(56, is_dated=False)
     rebuilt = advance_examples(examples, TIMELINE.build_snapshot(56, is_dated=False), None, MODEL)
