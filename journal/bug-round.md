@@ -1,0 +1,66 @@
+# The bug round of release 0.5
+
+A bug is one cause. Models found and fixed all of them. [Known issues](../docs/known-issues.md) describes the open ones, and [`bugs/`](bugs) has each cause and test.
+
+| | Lost data | Security | Wrong answer | Hang, crash, memory | Promise, minor | All |
+|---|---|---|---|---|---|---|
+| Listed for 0.4, and fixed | 11 | 5 | 18 | 7 | 5 | 46 |
+| Listed for 0.4, and open in whole or part | | | 4 | | | 4 |
+| Newly found in 0.4 | 5 | | 15 | 6 | 3 | 29 |
+| Of those, open in whole or part | | | 1 | 1 | | 2 |
+
+Tests of the fixes found 27 more, of which 15 were regressions. Five are open in whole or part. One more regression, of `unrecorded_rows`, came from a measurement and is open.
+
+## Listed for 0.4
+
+Bold ones were the worst.
+
+| Area | Fixed | Open |
+|---|---|---|
+| Replicas | **Packs trusted by name; confirmed state outside catch-up and restore; a lone update beside suspended banks;** one bank stalls all; an early demotion and a pending skip; clients that exit; unbounded replies; webhooks; four small limits; the dashboard's states; its filters and layout | |
+| Detection | **Late evidence discarded; a revoked bank's code;** old or future rows in matching; incidents closed without evidence; a stale exchange; control totals' lateness; the features' baselines; feed deadlines | Who books first (its cases pass, but the rate of false alarms misses its target); rates and onsets (the demo's onset was not examined); false alarms of full exports (not attempted) |
+| Scores | **Adjacent hubs; a missed rollback; each process selects a version;** a bad model passes the gate; custom networks; whether a model applies; three small ones | The order of rows changes scores. The rest of that row, on `serve`, cash and `explain`, is fixed |
+| Bank state | **Damage as emptiness; backup and restore; a wrong clock; category codes; a feature change as new input; an erasure applied once;** an erasure that stops; readable restored files; a read error | |
+| Inputs | **A spool's identity; a bad record; a recreated topic; JSON keys; passwords in logs;** typed values; older labels; unreadable sources; `build_graph`; a catalog's timeout; refused ordinary input | |
+
+Two reproductions had to be ported, because the fix changes what they do. A bank of 0.3 with an `update` incident is now told to upgrade. The documented query of live scores concatenates diagonally.
+
+Of the earlier known issues, these improved: `serve`'s log is erased, a restarted file counter is a conflict from a fall of 2, a backup has the replicas' addresses, and PyG's shapes are accepted. The halts, the
+two stalls, and the rows on detection, repair and privacy were not attempted.
+
+## Newly found in 0.4
+
+| Part | Fixed | Not fixed |
+|---|---|---|
+| Core | A rollback to a smaller model loses versions; `enroll-all --suspended` suspends running banks; a lagging replica refuses valid requests; two incidents share an id; cancelled uploads stay in memory; a revoked key's items are delivered; the clip bound after `fedavg`; polls of the status | |
+| Clients | Labels of a downtime miss their fraud; a standby deletes healthy examples, never ingests a replaced feature, misses an accepted version, absorbs a dropped export, or withdraws a correction; a returning primary closes an incident; a topic cannot gain a feature; a downtime flags rolling sums, or stretches an incident; an `update` incident closes during its fault | A pending acceptance hides a later fault (in part) |
+| Operator | One damaged file blocks a backup's restore; another branch's policy is neither applied nor reported; a restore applies a withdrawn model; `set-policy` cancels a rollback silently; Helm ignores a replaced key; `renew-banks` counts an expired bank; `status` keeps the old expiry | A restart during a move in place halts. A return to 0.3 strands banks, but is no longer supported |
+
+## Found in the fixes
+
+| Fixes of | Found | Regressions | Still open |
+|---|---|---|---|
+| Bank state | 9 | 5 | An `erase` under a fast clock drops new records until the next version |
+| Inputs | 6 | 5 | |
+| Scores | 0 | 0 | |
+| Replicas | 7 | 2 | Erasures in a partial restore of 0.4's directories; a repeated `revoke` |
+| Detection | 5 | 3 | Phantom credits of a few accounts; a replaced part has no matching |
+
+The fix for direct debits stays despite its two regressions, because 0.4 had 42 false alarms per 400 bank-days on such traffic. Most corrections of these finds had no second independent test.
+
+## Gaps in the evidence
+
+- Not measured again: the round of 10,000 banks, the README's detection figures, anything at 40M accounts, and the run at full size. The live upgrade scenario is ported to 0.4 but was not run.
+- Many new tests were not run against the unfixed source; the reproductions on real processes show those bugs. The reproductions' controls were not run again.
+- Fixed without a test in the suite: the returning primary, a lagging replica's 404, the cost of status polls, `renew-banks` and the renewed date, a revoked key as a duplicate client, the refusal of 0.3's
+  `update` incident, and the timeout of the directives' exchange. The known issues mark the open bugs that have no expected failure yet.
+- The fault checker no longer recomputes the suspicions of 0.4's versions, and does not model `feature_schema`. Its query of live scores follows the documented one, which accepts differing columns.
+- Still to do in the suite: the sleeps before assertions, the tests that are [less strict than in 0.3](targets.md#tests-that-are-less-strict-than-in-03), and the expected failure of `test_overload.py`, which is not strict and passes.
+
+## Leads
+
+- An update that was accepted before a rollback is clipped against diverged norms. A zero delta with metrics counts as trained. After one proof of loss, higher ones get 503.
+- A restore drops `is_switch_due`. Helm's Secrets lack `started`. The weighting's timeout does not grow with the banks, and etcd grows at 12,000.
+- `retention_days` applies only at a snapshot or a start. `confirm-input` does not reach a standby. A held accounts table can get reader version 4 with 0.3's category codes.
+- Healthy daily parts once opened a "69% drop". Counts now tolerate a fault that recurs at one time of day. A bank of 600 accounts without labels held 59 versions back.
+- Two reproductions of 0.2's lost versions timed out on a loaded machine, which was not diagnosed.
