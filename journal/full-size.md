@@ -55,3 +55,11 @@ suspected, but was not measured. The last scores were those of the largest bank,
 - The histories overflowed the mailbox: of 5.6 GB, 4.9 GB came out, and its machine's memory grew by 1.7 GiB, against a documented 1 GiB. In round 2, matching kept
   a bank busy for 70 s on average, part of it probably compiling kernels.
 - The mailbox's replica was killed after round 9 and restarted 20 s later, and `verify` passed. No failure during a round was tested.
+
+## Questions for more than one machine
+
+One machine holds about 30 complete clients, and 400 only as load generators. These need 400 real ones:
+
+1. With 400 small banks on about ten machines: do histories, counts and updates share three replicas' links, also at 50 Mbit/s, and does every flag, receipt and version
+   stay right when replicas are killed during uploads, 30% of the banks restart or share a defect, and every bank gets a part of 30 times the usual size?
+2. At full size, once: how long do a start of matching, a round and a pass take after the changes, and does the evidence arrive in time?
