@@ -1,5 +1,4 @@
-"""Real banks against replicas on other machines, checked against the five promises.
+"""The banks without graphs of `benchmarks.consortium`, against replicas on other machines.
 
-Unlike the other benchmarks, this one runs in steps on machines that you provide.
-docs/performance.md has the commands.
+It runs in steps on machines that you provide. docs/performance.md has the commands.
 """
