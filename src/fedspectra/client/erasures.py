@@ -20,11 +20,11 @@ from fedspectra.client.examples import open_example_store
 from fedspectra.client.known_header import read_version_time
 from fedspectra.client.scoring.epochs import EpochStore
 from fedspectra.client.serving.reply_log import erase_logged_accounts
-from fedspectra.client.standby.directives import MAX_CLOCK_SKEW, Directives, update_directives
+from fedspectra.client.standby.directives import Directives, update_directives
 from fedspectra.protocol.errors import FedspectraError, StorageError
 from fedspectra.system.files import create_directory, write_atomically
 from fedspectra.system.records import load_disposable_json
-from fedspectra.tables.erasures import Erasure, compact_erasure, load_erasures
+from fedspectra.tables.erasures import MAX_CLOCK_SKEW, Erasure, compact_erasure, load_erasures
 from fedspectra.tables.listing import locate_spools
 from fedspectra.tables.sources.spool import lock_spool_directory, read_latest_record_time
 from fedspectra.tables.sources.spool_erasure import erase_rows

@@ -15,6 +15,7 @@ from fedspectra.protocol.errors import StorageError
 from fedspectra.system.records import DamagedRecordError, read_record
 
 FILE_NAME = "directives.json"
+MAX_CLOCK_SKEW = 600.0
 
 T = TypeVar("T")
 

@@ -4,7 +4,7 @@ import time
 
 import pytest
 
-from fedspectra.client.standby.directives import load_directives
+from fedspectra.client.standby.directives import load_directives, update_directives
 from tests.support.client.examples import create_version
 from tests.support.client.state_bank import ACCOUNT_COUNT, Machine
 from tests.support.learning.examples.streams import get_time, list_examples
@@ -78,18 +78,38 @@ def test_examples_of_a_clock_that_was_ahead_expire_by_observed_time(bank, monkey
     )
 
 
-@pytest.mark.xfail(
-    reason="the erasure's cutoff is corrected only when the next version arrives",
-    raises=AssertionError,
-    strict=True,
-)
-def test_new_customer_is_spooled_before_an_erasures_cutoff_is_corrected(machine, monkeypatch):
+@pytest.mark.parametrize("is_rebooted", [False, True])
+def test_erasure_of_a_fast_clock_covers_exactly_the_earlier_records(
+    machine, monkeypatch, tmp_path, is_rebooted
+):
+    machine.bank.deliver_week(range(ACCOUNT_COUNT))  # These records are not spooled yet.
     step_clock(monkeypatch, STEP_SECONDS)
     machine.run_command("erase", 50)
     step_clock(monkeypatch, 0)
+    if is_rebooted:
+        (path := tmp_path / "boot_id").write_text("another")
+        monkeypatch.setattr("fedspectra.tables.erasure_ages._BOOT_ID_PATH", path)
+        update_directives(machine.state, lambda stored: stored)  # As the client's start does.
+    time.sleep(0.002)  # A record's timestamp has whole milliseconds.
     machine.bank.deliver_week(range(ACCOUNT_COUNT))
+    for _ in range(2):
+        machine.ingest()
+        assert sum(50 in row[:2] for row in machine.read_spooled_rows()) == 4
+        machine.exchange_directives()
+        shutil.rmtree(machine.state / "spool")
+
+
+def test_records_that_a_slow_clock_has_spared_are_erased_once_it_is_corrected(bank, monkeypatch):
+    machine = Machine(bank)
+    step_clock(monkeypatch, 7200)  # The true time, two hours after the latest version.
+    machine.run_command("erase", 50)
+    bank.deliver_week(range(ACCOUNT_COUNT))
+    step_clock(monkeypatch, 0)
     machine.ingest()
     assert "spool" in machine.list_stores_with(50)
+    step_clock(monkeypatch, 7200)
+    machine.ingest()
+    assert "spool" not in machine.list_stores_with(50)
 
 
 @pytest.mark.xfail(

@@ -12,13 +12,13 @@ from msgspec.structs import replace
 from fedspectra.protocol.bank_records import MAX_DIRECTIVES_BYTES
 from fedspectra.system.files import create_directory
 from fedspectra.system.records import has_equal_copies, write_record
+from fedspectra.tables.erasure_ages import record_erasure_ages
 from fedspectra.tables.erasures import FILE_NAME as FILE_NAME
 from fedspectra.tables.erasures import Erasure, compact_erasure, read_directives_file
 
 PADDING_BYTES = 1024
 """The replicas see the size of the directives only in multiples of this."""
 _ERASURE_LIFETIME = 366 * 86_400
-MAX_CLOCK_SKEW = 600.0
 
 
 class Pin(msgspec.Struct, frozen=True, array_like=True):
@@ -56,16 +56,6 @@ class Directives(msgspec.Struct, frozen=True, kw_only=True):
             conflict_count=max(self.conflict_count, other.conflict_count),
         )
 
-    def correct_erasure_times(self, now: float) -> "Directives":
-        """Limit to `now` the erasures of a clock that was ahead. They would cover new customers."""
-        erasures = (
-            replace(each, corrected_at=now)
-            if 0 < each.earliest_at <= now < each.cutoff - MAX_CLOCK_SKEW
-            else each
-            for each in self.erasures
-        )
-        return replace(self, erasures=tuple(erasures))
-
     def select_shared_erasures(self) -> tuple[Erasure, ...]:
         """Return the erasures that fit the replicas' limit. Newer ones are chosen first."""
         erasures, remaining = [], MAX_DIRECTIVES_BYTES - 2 * PADDING_BYTES
@@ -101,6 +91,7 @@ def update_directives(
         fcntl.flock(lock, fcntl.LOCK_EX)
         stored = load_directives(state_directory)
         merged = stored.merge_directives(update(stored), confirmed_time)
+        record_erasure_ages(state_directory, merged.erasures)
         if merged != stored or not has_equal_copies(state_directory / FILE_NAME):
             write_record(state_directory / FILE_NAME, merged)
         return merged

@@ -29,6 +29,7 @@ from fedspectra.client.standby.directives import (
 from fedspectra.client.standby.snapshots import SnapshotNames
 from fedspectra.pki.keys import derive_secret
 from fedspectra.protocol.bank_records import DIRECTIVES_PATH
+from fedspectra.tables.erasure_ages import correct_erasure_times
 from fedspectra.tables.erasures import Erasure, load_erasures
 
 logger = logging.getLogger(__name__)
@@ -98,9 +99,7 @@ class DirectiveExchange:
             earlier_time, version_time = version_time, read_version_time(directory)
             if earlier_time and version_time and version_time > earlier_time:
                 # Only a version that has just arrived shows that the wall clock is not behind.
-                correct = partial(
-                    Directives.correct_erasure_times, now=max(time.time(), version_time)
-                )
+                correct = partial(self._correct_erasure_times, version_time)
                 await asyncio.to_thread(update_directives, directory, correct)
             now = min(time.time(), version_time or 0.0)
             local = await asyncio.to_thread(update_directives, directory, self._add_own_state, now)
@@ -112,6 +111,12 @@ class DirectiveExchange:
                     exchanged_at, jitter = time.monotonic(), random.uniform(0.5, 1.5)
                     self._has_exchanged.set()
             await asyncio.sleep(_POLL_INTERVAL)
+
+    def _correct_erasure_times(self, version_time: float, stored: Directives) -> Directives:
+        directory = self._config.state_directory
+        return replace(
+            stored, erasures=correct_erasure_times(directory, stored.erasures, version_time)
+        )
 
     def _add_own_state(self, stored: Directives) -> Directives:
         if self._participant.is_standby:

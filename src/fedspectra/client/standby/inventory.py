@@ -26,6 +26,7 @@ STATE_ENTRIES: dict[str, Kind] = {
     "arrivals.json": "disposable",
     "certificate.pem": "disposable",
     "correction.safetensors": "disposable",
+    "erasure-ages.json*": "disposable",
     "feature-profile.npz": "disposable",
     "health.json": "disposable",
     "known-header": "disposable",

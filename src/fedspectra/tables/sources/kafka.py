@@ -17,16 +17,16 @@ from typing import Any
 import polars as pl
 from confluent_kafka import Consumer, KafkaError, KafkaException, TopicPartition
 
-from fedspectra.arrays import BoolArray
 from fedspectra.protocol.errors import InputError
 from fedspectra.tables.columns import normalize_name
-from fedspectra.tables.erasures import load_erasures
+from fedspectra.tables.erasure_ages import correct_erasure_times
+from fedspectra.tables.erasures import Erasure, load_erasures
 from fedspectra.tables.json_records import Record, create_frame, decode_record, list_columns
 from fedspectra.tables.parts import Listing, SkippedFile
 from fedspectra.tables.source import TableOptions
 from fedspectra.tables.sources.kafka_log import TopicLog, check_consumer_error, describe_message
 from fedspectra.tables.sources.spool import POSITION_COLUMNS, Spool
-from fedspectra.tables.sources.spool_erasure import find_erased_rows
+from fedspectra.tables.sources.spool_erasure import erase_rows, find_erased_rows
 from fedspectra.tables.sources.spooled_table import (
     IdReader,
     SpooledTable,
@@ -128,6 +128,8 @@ class KafkaSource:
     def _update_spool(self, spool: Spool) -> None:
         state, started_at = spool.record.topic, time.time()
         latest_times: dict[int, int] = {}
+        if state.provisional_erasures:
+            self._load_erasures(spool)
         with closing(Consumer(self._properties)) as consumer:
             for messages in _iter_batches(consumer, self._assign_partitions(consumer, spool)):
                 latest_times |= self._spool_messages(messages, spool)
@@ -173,11 +175,25 @@ class KafkaSource:
         consumer.assign(assignments)
         return end_offsets
 
-    def _find_erased_rows(self, rows: pl.DataFrame, times: pl.Series) -> BoolArray:
-        """An erasure is recorded before it waits for the spool's lock, so none misses a batch."""
-        root = self._url.spool_directory or self._url.copied_directory
-        erasures = load_erasures(root.parent) if root else ()
-        return find_erased_rows(rows, times, IdReader(self._url, self._options), erasures)
+    def _load_erasures(self, spool: Spool, latest_time: float = 0.0) -> tuple[Erasure, ...]:
+        """Return the erasures as of the records up to the Unix time `latest_time`.
+
+        An erasure is recorded before it waits for the spool's lock, so none misses a batch. One
+        from a clock that seems to have been ahead has a provisional cutoff. If the present clock
+        proves to be the wrong one instead, the rows that this has spared are erased.
+        """
+        if not (root := self._url.spool_directory or self._url.copied_directory):
+            return ()
+        recorded, state = load_erasures(root.parent), spool.record.topic
+        spooled_times = (part.max_cursor / 1000 for part in spool.record.parts.values())
+        erasures = correct_erasure_times(root.parent, recorded, max([latest_time, *spooled_times]))
+        provisional = {each.erasure_id for each in {*erasures} - {*recorded}}
+        if ended := state.provisional_erasures - provisional:
+            refuted = [e for e in erasures if not e.corrected_at and e.erasure_id in ended]
+            if refuted and erase_rows(spool, IdReader(self._url, self._options), refuted)[1]:
+                provisional |= ended  # A damaged part can be restored.
+        state.provisional_erasures = provisional
+        return erasures
 
     def _spool_messages(self, messages: list[Any], spool: Spool) -> dict[int, int]:
         """Add `messages` as a part. Return each partition's latest time in Unix milliseconds."""
@@ -200,7 +216,9 @@ class KafkaSource:
             hidden = dict(
                 zip(POSITION_COLUMNS, accepted["partition", "offset", "time"], strict=True)
             )
-            is_erased = self._find_erased_rows(rows, written_times[accepted["index"]])
+            times = written_times[accepted["index"]]
+            erasures = self._load_erasures(spool, times.to_numpy().max() / 1000)
+            is_erased = find_erased_rows(rows, times, IdReader(self._url, self._options), erasures)
             rows = rows.with_columns(**hidden).filter(~is_erased)
             spool.add_part(rows, accepted["time"][0], accepted["time"][-1])
         malformed = positions.filter(~is_object)

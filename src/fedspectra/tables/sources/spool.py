@@ -84,6 +84,8 @@ class TopicState(msgspec.Struct, forbid_unknown_fields=True):
     malformed_offsets: list[str] = []
     missed_count: int = 0
     """The offsets that the broker deleted before they were read."""
+    provisional_erasures: set[str] = set()
+    """The ids of the erasures that were applied with a cutoff that no version has confirmed."""
 
 
 class SpoolRecord(msgspec.Struct, forbid_unknown_fields=True):
