@@ -19,7 +19,7 @@ An object or an array is its JSON text after U+FFFC, so that it costs its row an
 
 The keys of a table's parts together are its columns. A part's own keys were rejected, because Spark omits null keys. The union alone
 would read a renamed key as an empty column, so a file is refused if it has an unused key that no part has beside the missing one.
-A topic is exempt, because nobody can correct its records: **a producer that renames a key still gives an empty column.**
+A topic is exempt, because nobody can correct its records. Its renamed keys are [reported](bugs/renamed-kafka-key.md).
 
 ## Malformed rows
 

@@ -26,7 +26,7 @@ from fedspectra.tables.numbers import (
     parse_plain_numbers,
 )
 from fedspectra.tables.numeric_times import get_scale_name
-from fedspectra.tables.source import LABEL_ROLES, TableOptions
+from fedspectra.tables.source import LABEL_ROLES, BankSource, TableOptions
 from fedspectra.tables.text import (
     SPREADSHEET_ERROR,
     clean_text,
@@ -36,6 +36,7 @@ from fedspectra.tables.text import (
 )
 from fedspectra.tables.text_times import DATE_PREFIX
 from fedspectra.tables.timestamps import OTHER_CALENDAR_YEARS, convert_timestamps
+from fedspectra.tables.urls import Url
 
 CATEGORY_BIT_COUNT = 8
 CATEGORY_LIMIT = 10_000
@@ -77,7 +78,7 @@ def select_feature_columns(
     ignored = {
         header.require_column(name, "Correct the name given to --ignore.")
         for name in options.ignore
-        if not (find_marker_check(name) or classify_marker_name(name)) or header.find_column(name)
+        if header.find_column(name) or not _may_be_in_other_table(name, options)
     }
     markers = {
         *map(normalize_name, [*options.deletions, *filter(is_replication_name, header.names)])
@@ -91,6 +92,16 @@ def select_feature_columns(
         and normalize_name(name) not in (*LABEL_ROLES, *markers)
         and not _ROW_INDEX_NAME.fullmatch(name)
     ]
+
+
+def _may_be_in_other_table(name: str, options: TableOptions) -> bool:
+    """Return whether a check of another table than the accounts can ask to ignore `name`."""
+    has_topic = isinstance(options, BankSource) and any(
+        isinstance(location, Url) and location.scheme == "kafka"
+        for table in ("transfers", "labels", "control_totals")
+        for location in options.list_locations(table)
+    )
+    return bool(has_topic or find_marker_check(name) or classify_marker_name(name))
 
 
 def list_feature_columns(options: TableOptions) -> list[str]:

@@ -277,8 +277,21 @@ def test_topic_that_is_recreated_after_the_upgrade_from_0_4_is_recognized(bank):
     assert bank.ingest_records(create_transfers([3, 4, 5])).transfer_count == 5
 
 
-@pytest.mark.xfail(reason="an omitted key is empty", raises=AssertionError, strict=True)
-def test_renamed_key_is_reported(bank):
+def test_renamed_key_is_reported_until_it_is_ignored(bank):
     bank.ingest_records([{"src": 1, "dst": 2, "amount": 5}] * 20)
-    bank.ingest_records([{"src": 1, "dst": 2, "value": 5}] * 20)
-    assert bank.store.read_problems() or bank.count_skipped()
+    assert bank.ingest_records([{"src": 1, "dst": 2, "value": 5}] * 20).transfer_count == 40
+    (problem,) = bank.store.read_problems()
+    assert '20 have "value" in place of "amount"' in problem.message
+    bank.set_options(ignore=("Value",))
+    bank.store.ingest(bank.source)
+    assert bank.store.read_problems() == ()
+
+
+@pytest.mark.parametrize(("table", "name"), [("labels", "label"), ("accounts", "age")])
+def test_renamed_key_of_accounts_is_reported_until_it_returns(bank, table, name):
+    bank.set_options(features=("age",) * (table == "accounts"), account_updates=True)
+    for key, is_reported in ((name, False), ("other", True), (name, False)):
+        bank.ingest_records([{"account_id": 1 + n % 3, key: n % 2} for n in range(20)], table)
+        assert ["in place of" in each.message for each in bank.store.read_problems()] == (
+            [True] * is_reported
+        )

@@ -26,6 +26,8 @@ class RowCheck:
     """The result of `check_rows`."""
 
     is_malformed: BoolArray
+    columns: list[str]
+    """Those that the table reads."""
     formats: Formats = field(default_factory=dict)
     """Those of the other rows, which all parts of the table must share."""
     error: str = ""
@@ -42,7 +44,7 @@ def check_rows(table: Table, part: Part, required_formats: Formats) -> RowCheck:
     """
     opened = OpenPart(table, part)
     rows = pl.concat(decode(opened.context) for decode in opened.iter_decoders())
-    check, bisection_count = RowCheck(np.zeros(len(rows), np.bool_)), 0
+    check, bisection_count = RowCheck(np.zeros(len(rows), np.bool_), opened.converter.columns), 0
     accepted, pending = np.empty(0, np.int64), [np.arange(len(rows))]
     while pending:
         indices, context = pending.pop(), copy(opened.context)

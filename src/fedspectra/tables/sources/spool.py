@@ -22,6 +22,7 @@ from fedspectra.system.records import (
     write_record,
 )
 from fedspectra.tables.parts import Part
+from fedspectra.tables.sources.renamed_keys import KeyCounts
 from fedspectra.tables.sources.spool_parts import (
     DamagedPart,
     open_spooled_part,
@@ -60,6 +61,8 @@ class PartCheck(msgspec.Struct, frozen=True, omit_defaults=True):
     """The table's values for the `formats` that differ from them."""
     retry_after: int | None = None
     """The spool's `part_count` at the check, if a later part can change the result."""
+    key_counts: KeyCounts | None = None
+    """Those of a topic's part."""
 
 
 class LastRecord(msgspec.Struct, frozen=True, array_like=True):

@@ -20,7 +20,7 @@ from msgspec.structs import replace
 
 from fedspectra.arrays import BoolArray, UInt64Array
 from fedspectra.protocol.errors import InputError
-from fedspectra.tables.columns import Header
+from fedspectra.tables.columns import Header, normalize_name
 from fedspectra.tables.context import FileContext, Formats
 from fedspectra.tables.declarations import get_declarations
 from fedspectra.tables.identifiers import convert_account_ids
@@ -31,6 +31,7 @@ from fedspectra.tables.routing import qualify_ids
 from fedspectra.tables.source import BankSource, TableOptions, encode_options
 from fedspectra.tables.sources.directories import RefusedPart
 from fedspectra.tables.sources.malformed_rows import check_rows
+from fedspectra.tables.sources.renamed_keys import count_keys, find_renamed_keys
 from fedspectra.tables.sources.spool import (
     POSITION_COLUMNS,
     PartCheck,
@@ -135,6 +136,7 @@ class SpooledTable:
                 parts.append(part)
             elif check.malformed_count < max(check.row_count, 1):
                 parts.append(part.with_projection(_create_projection(check)))
+        parts += self._report_renamed_keys([*checks.values()])
         faulty = [check for check in checks.values() if check.malformed_count]
         if not faulty:
             return Listing(parts)
@@ -146,6 +148,21 @@ class SpooledTable:
             message = f"most of the latest {noun} of {self._name} are {reason}"
             parts.append(RefusedPart(str(self._spool.directory), 1, subject, message=message))
         return Listing(parts, [SkippedFile(subject, reason)])
+
+    def _report_renamed_keys(self, checks: Sequence[PartCheck]) -> list[Part]:
+        counts = [check.key_counts for check in checks if check.key_counts]
+        if not (keys := find_renamed_keys(counts, {*map(normalize_name, self._options.ignore)})):
+            return []
+        details = "; ".join(
+            f'{key.record_count:,} have "{key.new_name}" in place of "{key.name}"' for key in keys
+        )
+        message = (
+            f"the latest records of {self._name} are read with an empty column: {details}. Make "
+            "the producer write the earlier key. If the new key has another meaning, add it to "
+            "the option `ignore`."
+        )
+        name = str(self._spool.directory / "keys")
+        return [RefusedPart(name, 1, details, message=message)]
 
     @cached_property
     def _parts(self) -> list[Part]:
@@ -201,6 +218,7 @@ class SpooledTable:
         rows = self._spool.read_part(part.relative_name)
         is_malformed, error, retry_after = np.zeros(len(rows), np.bool_), "", None
         formats: dict[str, str] = {}
+        used_names: set[str] = set()
         for table in self._tables:
             try:
                 result = check_rows(table, self._hide_positions(part), required_formats)
@@ -208,14 +226,17 @@ class SpooledTable:
                 retry_after = self._spool.record.part_count
                 continue
             is_malformed |= result.is_malformed
+            used_names.update(map(normalize_name, result.columns))
             formats, error = {**result.formats, **formats}, result.error or error
             if result.is_provisional:
                 retry_after = self._spool.record.part_count
-        hidden = [*POSITION_COLUMNS] if self._is_topic else []
+        hidden, key_counts = [*POSITION_COLUMNS] if self._is_topic else [], None
+        valid = rows.filter(~is_malformed) if is_malformed.any() else rows
+        if self._is_topic and used_names:
+            key_counts = count_keys(valid.drop(hidden, strict=False), used_names)
         if malformed_count := int(is_malformed.sum()):
             error = self._describe_error(error.removeprefix(f"{part.name}: "), rows, is_malformed)
             if self._is_topic:  # The keys of a stray record are no columns of the table.
-                valid = rows.filter(~is_malformed)
                 hidden += [c.name for c in rows if c.count() and not valid[c.name].count()]
         return PartCheck(
             row_count=len(rows),
@@ -229,6 +250,7 @@ class SpooledTable:
             votes=len(rows) - malformed_count,
             required_formats=dict(required_formats),
             retry_after=retry_after,
+            key_counts=key_counts,
         )
 
     def _describe_error(self, error: str, rows: pl.DataFrame, is_malformed: BoolArray) -> str:
