@@ -75,8 +75,9 @@ class Replica:
         self.is_caught_up = False
         self.version_announced = GradualSignal()
         """Follows `chain.advanced`, for the long polls."""
+        disk = DiskStore(config.data_directory)
         self.member = EtcdMember(
-            config, partial(read_stored_content, config), lambda: self.is_caught_up
+            config, partial(read_stored_content, config, disk), lambda: self.is_caught_up
         )
         self.metadata = MetadataStore(
             self.member.gateway,
@@ -84,7 +85,6 @@ class Replica:
             self.member.confirm_revision,
             self.member.loss_queue,
         )
-        disk = DiskStore(config.data_directory)
         # Probes have connections of their own, so that none waits for a handshake.
         self.load = LoadMonitor(config.create_peer_pools(), disk.timer.estimate_delay)
         self.health = HealthMonitor(

@@ -118,14 +118,7 @@ def remove_bank_records(directory):
     save_checkpoint(DiskStore(directory), replace(saved, state=state), retires_previous=False)
 
 
-ONLY_IN_ETCD = pytest.mark.xfail(
-    reason="A joining replica reads only its checkpoint, in which release 0.4 has no directives",
-    raises=AssertionError,
-    strict=True,
-)
-
-
-@pytest.mark.parametrize("is_release_0_4", [False, pytest.param(True, marks=ONLY_IN_ETCD)])
+@pytest.mark.parametrize("is_release_0_4", [False, True])
 async def test_replica_adds_the_directives_that_a_restore_has_not_read(tmp_path, is_release_0_4):
     async with run_cluster(tmp_path, {"a": 1}, 3) as cluster:
         await cluster.request("a", "POST", DIRECTIVES_PATH, b"earlier")

@@ -23,7 +23,9 @@ from fedspectra.coordinator.storage.checkpoint import (
     create_restore_point,
     read_checkpoint,
     read_checkpoint_file,
+    save_checkpoint,
 )
+from fedspectra.coordinator.storage.disk import DiskStore
 from fedspectra.coordinator.storage.metadata import read_configuration, read_past_heads
 from fedspectra.pki.authority import read_authority_digest
 from fedspectra.protocol.configuration import CONFIGURATION_FILE, SignedConfiguration
@@ -134,18 +136,35 @@ async def add_bank_records(config: ReplicaConfig, storage: MemberStorage, source
 
 
 async def read_stored_content(
-    config: ReplicaConfig, storage: MemberStorage
+    config: ReplicaConfig, disk: DiskStore, storage: MemberStorage
 ) -> StoredContent | None:
     """Return what the replica would give up for another epoch, or None if that is unknown.
 
     An operator discards a replica's later data by moving its `etcd/` away, which empties `storage`.
+    A checkpoint of release 0.4 on `disk` first gets the banks' records, which that epoch may lack.
     """
     if not storage.data_directory.parent.exists():
         return StoredContent()
     source = await load_data_directory(config, storage, config.data_directory)
     if source.read_error and storage.data_directory.exists():
         return None
+    await _save_bank_records(config, disk, storage)
     return await asyncio.to_thread(_describe_content, source)
+
+
+async def _save_bank_records(
+    config: ReplicaConfig, disk: DiskStore, storage: MemberStorage
+) -> None:
+    """Copy the records that only the database in `storage` has to the checkpoint of `disk`."""
+    try:
+        saved = await asyncio.to_thread(read_checkpoint_file, disk.checkpoint_path)
+    except StorageError:  # `RevocationMirror` reports it.
+        return
+    directory = config.data_directory
+    source = Source(directory, directory, (saved,) if saved else ())
+    if (completed := await add_bank_records(config, storage, source)) is not source:
+        (checkpoint,) = completed.checkpoints
+        await asyncio.to_thread(save_checkpoint, disk, checkpoint, retires_previous=False)
 
 
 def _describe_content(source: Source) -> StoredContent:

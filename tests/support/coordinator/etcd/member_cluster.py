@@ -15,6 +15,7 @@ from fedspectra.coordinator.etcd.member import EtcdMember
 from fedspectra.coordinator.etcd.operations import Put
 from fedspectra.coordinator.http.server import serve_requests
 from fedspectra.coordinator.restore.sources import read_stored_content
+from fedspectra.coordinator.storage.disk import DiskStore
 from fedspectra.pki.tls import create_server_context
 from fedspectra.protocol.errors import unwrap_exception_group
 from tests.support.kits import write_kits
@@ -22,7 +23,8 @@ from tests.support.polling import TIMEOUT, wait_until
 
 
 def create_member(config):
-    return EtcdMember(config, partial(read_stored_content, config))
+    disk = DiskStore(config.data_directory)
+    return EtcdMember(config, partial(read_stored_content, config, disk))
 
 
 class PausingGateway(EtcdGateway):

@@ -11,6 +11,7 @@ from fedspectra.coordinator.etcd.storage import open_member_storage
 from fedspectra.coordinator.restore import restore_replica
 from fedspectra.coordinator.restore.sources import read_stored_content
 from fedspectra.coordinator.storage.checkpoint import read_checkpoint
+from fedspectra.coordinator.storage.disk import DiskStore
 from fedspectra.operator import OperatorClient
 from fedspectra.operator.backup import write_backup
 from fedspectra.pki import layout
@@ -96,7 +97,8 @@ async def find_later_data(cluster, directory, seed_index=0):
     async with open_member_storage(cluster.get_data_directory(seed_index)) as storage:
         target = MemberStatus(restore_summary=storage.read_state().restore_summary)
     async with open_member_storage(directory) as storage:
-        return describe_later_data(await read_stored_content(config, storage), target)
+        content = await read_stored_content(config, DiskStore(config.data_directory), storage)
+        return describe_later_data(content, target)
 
 
 def damage_etcd_files(cluster, index, *patterns):
