@@ -45,7 +45,7 @@ async def test_suspension_ends_the_wait_for_a_silent_bank(tmp_path, monkeypatch,
         manifest = await cluster.run_round(1, "b")
         assert manifest.enrolled_account_count == 10
         assert not manifest.suspended_clients
-        assert await get_audit_actions(cluster) == ["suspend", "resume"]
+        assert await get_audit_actions(cluster) == ["suspend", "suspend", "resume"]
         await verify_replica(cluster.addresses[0].url, cluster.get_kit_directory("operator"))
 
 

@@ -2,7 +2,7 @@
 
 import re
 from collections import defaultdict
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping, Sequence
 
 from msgspec.structs import replace
 
@@ -33,6 +33,34 @@ def find_revoked_keys(audit_log: Iterable[AuditRecord]) -> dict[Digest, ClientId
         elif record.action == "enroll" and (match := _ENROLLED_KEY_PATTERN.match(record.detail)):
             keys.pop(match[1], None)
     return keys
+
+
+def extend_revocations(
+    audit_log: Sequence[AuditRecord], other_log: Sequence[AuditRecord]
+) -> list[AuditRecord]:
+    """Return a record for each key that `other_log` enrolls before `audit_log` revokes its bank.
+
+    The logs are branches of one history. `revoke` names a bank, so it covers the keys of both.
+    """
+    other_records = set(other_log)
+    revocations = {
+        r.subject: r for r in audit_log if r.action == "revoke" and r not in other_records
+    }
+    revoked_keys, extended = find_revoked_keys((*audit_log, *other_log)), {}
+    for record in other_log:
+        revocation, match = (
+            revocations.get(record.subject),
+            _ENROLLED_KEY_PATTERN.match(record.detail),
+        )
+        if (
+            revocation
+            and match
+            and record.recorded_at < revocation.recorded_at
+            and match[1] not in revoked_keys
+            and not any(match[1] in each.detail for each in audit_log)
+        ):
+            extended[match[1]] = replace(revocation, detail=_KEY_PREFIX + match[1])
+    return [*extended.values()]
 
 
 def validate_enrollments(
@@ -121,11 +149,7 @@ def describe_change(current: Enrollment | None, new: Enrollment) -> tuple[AuditA
         return "revoke", _KEY_PREFIX + new.key_digest
     if current and new.baseline_acceptance_count > current.baseline_acceptance_count:
         return "accept-baseline", f"acceptance {new.baseline_acceptance_count}"
-    if (
-        current
-        and current.suspended != new.suspended
-        and new == replace(current, suspended=new.suspended, change_count=new.change_count)
-    ):
+    if current and new == replace(current, suspended=new.suspended, change_count=new.change_count):
         return "suspend" if new.suspended else "resume", f"{new.account_count} accounts"
     suspension = ", suspended" if new.suspended else ""
     codes = f", bank codes {' '.join(new.bank_codes)}" if new.bank_codes else ""

@@ -16,7 +16,7 @@ from fedspectra.coordinator import audit
 from fedspectra.coordinator.bank_directives import read_directives_records
 from fedspectra.coordinator.certificates import read_bank_certificates
 from fedspectra.coordinator.config import ReplicaConfig
-from fedspectra.coordinator.enrollment import describe_change, find_revoked_keys
+from fedspectra.coordinator.enrollment import describe_change, extend_revocations, find_revoked_keys
 from fedspectra.coordinator.etcd.gateway import EtcdGateway
 from fedspectra.coordinator.kit_revocations import read_revocations, record_revocations
 from fedspectra.coordinator.storage.checkpoint import read_checkpoint
@@ -68,6 +68,7 @@ def _list_lost_revocations(
         if record not in known_records
         and (record.action == "revoke-observer" or record.detail in revoked_details)
     ]
+    records += extend_revocations(saved_log, audit_log)
     stored_records = read_revocation_files(config, [config.data_directory])
     return records + select_missing_revocations(stored_records, (*audit_log, *saved_log))
 

@@ -385,8 +385,9 @@ class OperatorClient:
     async def _change_enrollment(
         self, client_id: ClientId, current: Enrollment, **fields: object
     ) -> None:
-        if enrollment := _replace_fields(current, **fields):
-            await self._put_enrollment(client_id, enrollment)
+        """Record the change also if `current` has `fields`: a restore may merge another branch."""
+        changed = msgspec.structs.replace(current, **fields, change_count=current.change_count + 1)
+        await self._put_enrollment(client_id, changed)
 
     async def _put_enrollment(self, client_id: ClientId, enrollment: Enrollment) -> None:
         change = EnrollmentChange(operation_id=secrets.token_hex(16), enrollment=enrollment)

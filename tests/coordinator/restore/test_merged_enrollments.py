@@ -1,13 +1,15 @@
 """A restore keeps the enrollment changes of every branch."""
 
 import itertools
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
 
 from fedspectra.coordinator.audit import read_audit_log
-from fedspectra.coordinator.enrollment import describe_change
+from fedspectra.coordinator.enrollment import describe_change, find_revoked_keys
 from fedspectra.coordinator.restore.operator_changes import merge_operator_states
+from fedspectra.coordinator.revocations import _list_lost_revocations
 from fedspectra.operator.client import OperatorClient
 from fedspectra.protocol.kit import Enrollment
 from fedspectra.protocol.operator import AuditRecord, OperatorState
@@ -41,6 +43,12 @@ def create_state(changes):
         ({2: SUSPEND}, {3: RESIZE}, (50, OLD_KEY, True, False)),
         ({2: REVOKE, 3: READMIT}, {4: RESIZE}, (50, NEW_KEY, False, False)),
         ({2: REVOKE}, {3: RESIZE, 4: SUSPEND}, (50, OLD_KEY, True, True)),
+        ({2: REVOKE, 3: READMIT}, {2: REVOKE, 4: REVOKE}, (10, NEW_KEY, False, True)),
+        ({2: REVOKE, 3: READMIT}, {4: REVOKE}, (10, NEW_KEY, False, True)),
+        ({2: REVOKE, 4: READMIT}, {2: REVOKE, 3: REVOKE}, (10, NEW_KEY, False, False)),
+        ({9: REVOKE, 3: READMIT}, {9: REVOKE}, (10, NEW_KEY, False, False)),
+        ({2: SUSPEND, 3: RESUME}, {2: SUSPEND, 4: SUSPEND}, (10, OLD_KEY, True, False)),
+        ({3: SUSPEND}, {4: RESUME}, (10, OLD_KEY, False, False)),
         pytest.param({9: SUSPEND}, {9: SUSPEND, 2: RESUME}, (10, OLD_KEY, False, False), id="skew"),
     ],
 )
@@ -52,17 +60,20 @@ def test_each_setting_follows_its_latest_change(first, second, expected):
             assert (bank.account_count, bank.key_digest, bank.suspended, bank.revoked) == expected
 
 
+def test_replica_that_was_no_input_revokes_the_key_of_an_earlier_readmission(tmp_path):
+    config = SimpleNamespace(name="r", data_directory=tmp_path, kit_directory=tmp_path)
+    saved, restored = create_state({2: REVOKE, 4: REVOKE}), create_state({2: REVOKE, 3: READMIT})
+    records = _list_lost_revocations(config, saved.audit_log, restored.audit_log)
+    assert find_revoked_keys(records).keys() == {OLD_KEY, NEW_KEY}
+    assert not _list_lost_revocations(config, saved.audit_log, (*restored.audit_log, *records))
+
+
 def test_new_account_count_keeps_the_codes_of_another_branch():
     states = [create_state({2: {"bank_codes": ("C",)}}), create_state({3: RESIZE})]
     bank = merge_operator_states(states).enrollments["a"]
     assert (bank.bank_codes, bank.account_count) == (("C",), 50)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="`revoke` of a revoked bank writes no audit record, so the earlier readmission wins",
-)
 async def test_repeated_revocation_overrides_an_earlier_readmission_of_another_branch(tmp_path):
     async with (
         run_cluster(tmp_path, {"a": 10, "b": 10}) as cluster,

@@ -12,7 +12,8 @@ from fedspectra.protocol.base import ClientId
 from fedspectra.protocol.kit import Enrollment
 from fedspectra.protocol.operator import AuditRecord, OperatorState
 
-_ACTIONS = ("enroll", "revoke", "suspend", "resume")
+_SUSPENSION_ACTIONS = ("suspend", "resume")
+_ACTIONS = ("enroll", "revoke", *_SUSPENSION_ACTIONS)
 _DETAIL_PATTERN = re.compile(
     "(?P<account_count>[0-9]+) accounts, key [0-9a-f]+"
     "(, bank codes (?P<bank_codes>.*?))?(?P<suspended>, suspended)?"
@@ -27,10 +28,11 @@ class _Branch(NamedTuple):
     records: list[AuditRecord]
 
     def find_change_time(self, field: str) -> float:
-        """Return when a record last gave the enrollment's `field` another value, or 0."""
+        """Return when a record last changed `field`, or was a command for it alone, or 0."""
         value, changed_at = _INITIAL_VALUES[field], 0.0
         for record in sorted(self.records, key=attrgetter("recorded_at")):
-            if (new_value := _parse_fields(record).get(field, value)) != value:
+            is_named = field == "suspended" and record.action in _SUSPENSION_ACTIONS
+            if (new_value := _parse_fields(record).get(field, value)) != value or is_named:
                 value, changed_at = new_value, record.recorded_at
         return changed_at
 
@@ -75,5 +77,5 @@ def _parse_fields(record: AuditRecord) -> dict[str, object]:
     """Return the values that the result `record` of `describe_change` states."""
     if match := _DETAIL_PATTERN.fullmatch(record.detail):
         return match.groupdict() | {"suspended": bool(match["suspended"])}
-    is_suspension = record.action in ("suspend", "resume")
+    is_suspension = record.action in _SUSPENSION_ACTIONS
     return {"suspended": record.action == "suspend"} if is_suspension else {}

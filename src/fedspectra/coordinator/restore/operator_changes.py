@@ -6,12 +6,13 @@ import re
 from collections import ChainMap, Counter
 from collections.abc import Mapping, Sequence
 from functools import reduce
+from itertools import permutations
 from typing import NamedTuple
 
 from msgspec import UNSET
 from msgspec.structs import replace
 
-from fedspectra.coordinator.enrollment import find_revoked_keys
+from fedspectra.coordinator.enrollment import extend_revocations, find_revoked_keys
 from fedspectra.coordinator.restore.enrollments import merge_enrollments
 from fedspectra.coordinator.restore.files import StoredFiles
 from fedspectra.coordinator.restore.history import list_skipped_ranges, parse_audit_version
@@ -38,7 +39,9 @@ def merge_operator_states(
     audit_log: list[AuditRecord] = []
     for state in sorted(states, key=lambda state: len(state.audit_log), reverse=True):
         audit_log = _merge_audit_logs(audit_log, state.audit_log)
-    audit_log += select_missing_revocations(revocations, audit_log)
+    pairs = permutations((state.audit_log for state in states), 2)
+    extended = [record for pair in pairs for record in extend_revocations(*pair)]
+    audit_log += select_missing_revocations([*extended, *revocations], audit_log)
     audit_log += _list_cancelled_revocations(states, audit_log)
     counts = _count_acceptances(states, audit_log)
     enrollments = {
