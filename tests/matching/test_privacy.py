@@ -54,7 +54,7 @@ def test_only_the_recipient_can_read_an_envelope_or_test_a_guessed_transfer(cons
     keys, offer = network.keys, network.keys["banka"].offer
     pair_key = keys["bankb"].derive_pair_key("banka", offer)
     bundle = msgspec.msgpack.decode(pair_key.decrypt_envelope(ciphertext), type=Bundle)
-    hashes = collect_hashes(bundle.hashes[0].groups)
+    hashes = collect_hashes(bundle.hashes[0].rows)
     assert len(hashes) > 5
     assert hash_last_part(consortium, pair_key) == hashes
 
@@ -124,7 +124,15 @@ def test_offer_needs_the_certified_key_of_the_named_bank(consortium):
 
 @pytest.mark.parametrize(
     ("index", "value"),
-    [(2, 99), (3, [5]), (6, -1), (7, None), (7, [0, 0, b""]), (8, [[0, 0, 0, False, b"x"]])],
+    [
+        (2, 99),
+        (3, [5]),
+        (7, -1),
+        (7, 0),
+        (8, [0, 0, b""]),
+        (9, [[0, 0, 0, False, False, b"x"]]),
+        (9, b""),
+    ],
 )
 def test_authentic_but_malformed_envelope_counts_as_lost(consortium, index, value):
     keys = consortium.network.keys
@@ -140,7 +148,7 @@ def test_authentic_but_malformed_envelope_counts_as_lost(consortium, index, valu
     ciphertext = list_ciphertexts(consortium, "banka", "bankb")[-1]
     ((peer, _),) = open_content(ENVELOPE_TYPE + ciphertext)
     fields = msgspec.msgpack.decode(peer.key.decrypt_envelope(ciphertext))
-    fields[1][0][index] = value
+    fields[2][0][index] = value
     sending_key = keys["banka"].derive_pair_key("bankb", keys["bankb"].offer)
     content = ENVELOPE_TYPE + sending_key.encrypt_envelope(msgspec.msgpack.encode(fields))
     assert open_content(content) == []

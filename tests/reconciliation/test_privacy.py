@@ -59,7 +59,7 @@ def test_bank_that_only_maps_its_bank_columns_sends_and_gets_no_hash(series):
     network.sessions["banka"] = PeerSession(network.keys["banka"])
     traffic = record_traffic(network, series, range(STEP_COUNT))
     bundles = [(each[:2], decrypt_bundle(network, *each)) for each in traffic]
-    pairs = {pair for pair, each in bundles if any(i.groups for i in each.hashes)}
+    pairs = {pair for pair, each in bundles if any(i.rows for i in each.hashes)}
     assert ("bankb", "bankc") in pairs and not any("banka" in pair for pair in pairs)
     assert "reconciliation" in network.findings["banka"].evidence
 

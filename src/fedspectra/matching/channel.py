@@ -5,12 +5,19 @@ from collections import deque
 
 from msgspec.structs import replace
 
-from fedspectra.matching.envelopes import Envelope, Group, Status
+from fedspectra.matching.envelopes import (
+    NO_REQUEST,
+    REPLY_REQUEST,
+    RESEND_REQUEST,
+    Envelope,
+    Group,
+    Status,
+)
 from fedspectra.matching.ledger import WINDOW_SLOTS
 
-RETRY_ROUNDS = 4
+RETRY_ROUNDS = 2
 """The first delay after which an unanswered request is repeated. It doubles up to the maximum."""
-MAX_RETRY_ROUNDS = 256
+MAX_RETRY_ROUNDS = 128
 _ACKNOWLEDGEMENT_PERIOD = 8
 _MAX_UNACKNOWLEDGED = 32
 _MAX_UNACKNOWLEDGED_BYTES = 40_000
@@ -24,6 +31,9 @@ class Channel:
 
     A stream belongs to one session of each bank, and starts with the sender's history. An envelope
     after a gap is dropped with its status, so a lost envelope makes no row due.
+
+    The mailbox keeps a pair's order, so only a later envelope proves a loss. A timeout therefore
+    asks for an empty envelope, and a history that is merely delayed is not sent again.
 
     Args:
         level: The least sampling level that this bank accepts.
@@ -43,11 +53,11 @@ class Channel:
         """The kinds that this bank asks for. The owner narrows them once it has the history."""
         self.peer_key_kinds: tuple[int, ...] = ()
         self.sent_count = self.received_count = self._reported_count = 0
-        self._unacknowledged: dict[int, tuple[Status, list[Group]]] = {}
+        self._unacknowledged: dict[int, tuple[Status, list[Group] | bytes]] = {}
         self._deferred: list[tuple[int, Group]] = []
         """The groups that wait for an envelope, each with its slot."""
-        self._has_gap = self._must_resend = False
-        self._must_reply = True
+        self._request, self._resend_count = NO_REQUEST, 0
+        self._must_resend, self._must_reply = False, True
         self._due_slot: int | None = None
         """The watermark at which the peer needs a status, even without rows."""
 
@@ -60,8 +70,8 @@ class Channel:
     def is_broken(self) -> bool:
         """Whether so much awaits an acknowledgement that this channel must be replaced."""
         byte_count = sum(len(group.hashes) for _, group in self._deferred)
-        for sequence, (_, groups) in self._unacknowledged.items():
-            byte_count += sum(len(group.hashes) for group in groups) if sequence else 0
+        for _, rows in self._unacknowledged.values():
+            byte_count += 0 if isinstance(rows, bytes) else sum(len(each.hashes) for each in rows)
         is_silent = len(self._unacknowledged) > _MAX_UNACKNOWLEDGED
         return is_silent or byte_count > _MAX_UNACKNOWLEDGED_BYTES
 
@@ -82,67 +92,80 @@ class Channel:
         self.peer_key_kinds = envelope.key_kinds
         for sequence in [each for each in self._unacknowledged if each < envelope.received_count]:
             del self._unacknowledged[sequence]
-        self._must_resend |= envelope.has_gap
-        if envelope.sequence is None or envelope.status is None:
-            return False
-        if envelope.sequence != self.received_count:
-            self._has_gap |= envelope.sequence > self.received_count
+        self._must_reply |= envelope.request == REPLY_REQUEST
+        # A gap from before the latest resend is being filled already.
+        self._must_resend |= envelope.request == RESEND_REQUEST + self._resend_count
+        if envelope.sequence > self.received_count:
+            self._request = RESEND_REQUEST + envelope.resend_count
+        if envelope.sequence != self.received_count or envelope.status is None:
             return False
         self.received_count += 1
-        self._has_gap = False
-        if envelope.groups:
+        self._request = NO_REQUEST
+        if envelope.rows:
             self._due_slot = envelope.status.slot + _STATUS_DELAY_SLOTS
         return True
 
-    def create_envelopes(
-        self, status: Status, groups: list[Group], is_deferred: bool = False
-    ) -> list[Envelope]:
-        """Return this round's envelopes, which are none if the peer needs nothing.
+    def start_round(self) -> None:
+        """Advance the timeout for the peer's history."""
+        self._idle_round_count += 1
+        if self._idle_round_count >= self._retry_rounds:
+            self._idle_round_count = 0
+            self._retry_rounds = min(2 * self._retry_rounds, MAX_RETRY_ROUNDS)
+            self.request_reply()
 
-        While the channel `is_open`, `groups` must be the history if `sent_count` is 0, and else the
-        rows since the previous call. If the call `is_deferred`, they go with a later one.
+    def request_reply(self) -> None:
+        """If the peer's history is missing, ask for an envelope that shows whether it is lost."""
+        if not self.received_count:
+            self._request = max(self._request, REPLY_REQUEST)
+
+    def create_envelopes(
+        self, status: Status, rows: list[Group] | bytes, is_deferred: bool = False
+    ) -> list[Envelope]:
+        """Return this exchange's envelopes, which are none if the peer needs nothing.
+
+        While the channel `is_open`, `rows` must be the history if `sent_count` is 0, and else those
+        since the previous call. If the call `is_deferred`, they go with a later one.
         """
-        if self.sent_count and (groups or self._deferred):
-            self._deferred += [(status.slot, each) for each in groups]
+        if self.sent_count and (rows or self._deferred):
+            assert isinstance(rows, list)
+            self._deferred += [(status.slot, each) for each in rows]
             if is_deferred or self.is_broken:
                 return []
-            groups = [
+            rows = [
                 replace(each, age=min(status.slot - i, WINDOW_SLOTS)) for i, each in self._deferred
             ]
             self._deferred = []
         elif is_deferred:
             return []
-        sequences: list[int | None] = [*self._unacknowledged] if self._must_resend else []
+        sequences = [*self._unacknowledged] if self._must_resend else []
+        self._resend_count += self._must_resend
         is_status_due = self._due_slot is not None and status.watermark >= self._due_slot
-        if self.is_open and (groups or is_status_due or not self.sent_count):
-            self._unacknowledged[self.sent_count] = status, groups
+        if self.is_open and (rows or is_status_due or not self.sent_count):
+            self._unacknowledged[self.sent_count] = status, rows
             sequences.append(self.sent_count)
             self.sent_count += 1
             if is_status_due:
                 self._due_slot = None
-        self._idle_round_count = 0 if self.received_count else self._idle_round_count + 1
-        if self._idle_round_count >= self._retry_rounds:
-            self._idle_round_count, self._has_gap = 0, True
-            self._retry_rounds = min(2 * self._retry_rounds, MAX_RETRY_ROUNDS)
         is_behind = self.received_count - self._reported_count >= _ACKNOWLEDGEMENT_PERIOD
-        if not sequences and (self._must_reply or self._has_gap or is_behind):
-            sequences.append(None)
+        if not sequences and (self._must_reply or self._request or is_behind):
+            sequences.append(self.sent_count)
         envelopes = [self._create_envelope(sequence) for sequence in sequences]
         if envelopes:
             self._reported_count = self.received_count
-        self._has_gap = self._must_resend = self._must_reply = False
+        self._request, self._must_resend, self._must_reply = NO_REQUEST, False, False
         return envelopes
 
-    def _create_envelope(self, sequence: int | None) -> Envelope:
-        status, groups = (None, []) if sequence is None else self._unacknowledged[sequence]
+    def _create_envelope(self, sequence: int) -> Envelope:
+        status, rows = self._unacknowledged.get(sequence, (None, []))
         return Envelope(
             self._session,
             self._peer_session,
             self._own_level,
             self.key_kinds,
             self.received_count,
-            self._has_gap,
+            self._request,
+            self._resend_count,
             sequence,
             status,
-            groups,
+            rows,
         )

@@ -9,10 +9,12 @@ from msgspec import Meta
 
 from fedspectra.matching.episodes import MAX_EPISODE_COUNT
 from fedspectra.matching.evidence import RATE_COUNT
+from fedspectra.matching.history_rows import decode_history
 from fedspectra.matching.ledger import KEY_KINDS, ROW, WINDOW_SLOTS, Records
 from fedspectra.matching.shares import CODE_COUNT, SHARES_SHAPE
 
 MAX_LEVEL = 30
+NO_REQUEST, REPLY_REQUEST, RESEND_REQUEST = range(3)
 
 _SHARE_COUNT = SHARES_SHAPE[0] * SHARES_SHAPE[1]
 _Slot = Annotated[int, Meta(ge=0, lt=1 << 30)]
@@ -70,16 +72,26 @@ class Envelope(msgspec.Struct, frozen=True, array_like=True):
     key_kinds: Annotated[tuple[_KeyKind, ...], Meta(max_length=len(KEY_KINDS))]
     """The kinds of hashes that the sender asks for."""
     received_count: _Count
-    has_gap: bool
-    """Whether the envelopes from the sequence number `received_count` must be sent again."""
-    sequence: _Count | None
-    """0 for the history, and None for an envelope without rows or status."""
+    request: _Count
+    """`NO_REQUEST`, `REPLY_REQUEST`, or `RESEND_REQUEST` plus the `resend_count` of an envelope
+    that has shown a gap. That asks for the envelopes from the sequence number `received_count`."""
+    resend_count: _Count
+    """How often the sender has resent envelopes of this stream."""
+    sequence: _Count
+    """0 for the history. An envelope without a status has that of the next one with a status."""
     status: Status | None
-    groups: list[Group]
+    rows: list[Group] | bytes
+    """The history is the result of `encode_history`."""
 
     def __post_init__(self) -> None:
-        if (self.sequence is None) != (self.status is None):
-            raise ValueError("an envelope must have both sequence and status, or neither")
+        if isinstance(self.rows, bytes) != self.is_history:
+            raise ValueError("rows must be bytes if and only if the envelope is a history")
+        if isinstance(self.rows, bytes):
+            decode_history(self.rows)
+
+    @property
+    def is_history(self) -> bool:
+        return self.sequence == 0 and self.status is not None
 
 
 def build_rows(groups: Iterable[tuple[int, int, int, Group]]) -> Records:

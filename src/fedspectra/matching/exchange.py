@@ -10,18 +10,18 @@ from fedspectra.graph.version import Graph
 from fedspectra.matching.channel import Channel
 from fedspectra.matching.clocks import PeerClock, RowKinds
 from fedspectra.matching.collectors import CollectorTable
-from fedspectra.matching.envelopes import Envelope, build_rows
+from fedspectra.matching.envelopes import Envelope, Group, build_rows
 from fedspectra.matching.history import KnownFaults, PairHistory, learn_collectors, learn_pair
-from fedspectra.matching.ledger import OWN, PEER, Records
+from fedspectra.matching.history_rows import HISTORY_SLOTS, decode_history, encode_history
+from fedspectra.matching.ledger import OWN, PEER
 from fedspectra.matching.matcher import Fault, Matcher
 from fedspectra.matching.parameters import Parameters
 from fedspectra.matching.peers import Peer, PeerDirectory
 from fedspectra.matching.sampling import (
-    HISTORY_SLOTS,
     Export,
-    Indices,
     Request,
     RowSampler,
+    SampledHistory,
     list_key_kinds,
 )
 from fedspectra.protocol.evidence import SLOTS_PER_DAY
@@ -55,6 +55,10 @@ class Exchange:
         self._streaming_peers: set[int] = set()
         self._member_serial = -1
         """That of `directory` when the history was last searched for counterparties."""
+        self._levels: dict[int, int] | None = None
+        """The result of that search, until the next append."""
+        self._histories: dict[int, SampledHistory] = {}
+        """By peer: the histories that await the peer's, until the next append."""
         for peer in directory.keyed_peers:
             peer.channel, peer.clock = None, PeerClock()
 
@@ -77,6 +81,11 @@ class Exchange:
             deferred_names: The peers that get no envelope now.
         """
         directory, code_peers = self._directory, self._directory.map_codes(graph.bank_codes)
+        has_export = start < graph.snapshot_row_count
+        self.expired_row_count += (self._row_count or start) - start
+        self._row_count = graph.snapshot_row_count
+        if has_export:
+            self._levels = None
         counterparties = self._replace_channels(graph, slot)
         accepted = _accept_envelopes(envelopes, slot)
         channels = {peer: peer.channel for peer in directory.keyed_peers if peer.channel}
@@ -85,14 +94,20 @@ class Exchange:
             for peer, each in channels.items()
             if peer.key and each.is_open
         }
-        starting = [peer for peer, each in accepted.items() if each[0].sequence == 0]
-        unsent = [peer for peer, each in channels.items() if each.is_open and not each.sent_count]
-        history = export = Export()
-        if selected := {peer.index: requests[peer.index] for peer in (*starting, *unsent)}:
-            history = self._sampler.sample_history(graph, code_peers, selected)
-        self.expired_row_count += (self._row_count or start) - start
-        self._row_count = graph.snapshot_row_count
-        if start < graph.snapshot_row_count:
+        starting = {peer.index: each[0] for peer, each in accepted.items() if each[0].is_history}
+        selected = {
+            peer.index: requests[peer.index]
+            for peer, each in channels.items()
+            if (peer.index in starting and not (each.sent_count and peer.index in self._histories))
+            or (each.is_open and not each.sent_count and peer.name not in deferred_names)
+        }
+        sampled, export, earlier_slot = {}, Export(), self._export_slot if has_export else slot
+        if selected:
+            sampled = self._sampler.sample_history(
+                graph, code_peers, selected, self.expired_row_count
+            )
+        histories = self._histories | sampled
+        if has_export:
             gap, self._export_slot = max(slot - self._export_slot, 1), slot
             export = self._sampler.sample_export(graph, code_peers, requests, start, gap, row_kinds)
             counterparties += export.peers
@@ -101,31 +116,35 @@ class Exchange:
         streaming = {peer.index for peer, each in channels.items() if each.received_count}
         learned = dict.fromkeys(self._streaming_peers - streaming, PairHistory())
         self._streaming_peers = streaming
-        if starting:
-            own_rows = self._build_own_rows(history, slot)
-            for peer in starting:
-                learned[peer.index] = _start_pair(
-                    peer, slot, own_rows.get(peer.index), accepted[peer][0], known
-                )
+        for index, envelope in starting.items():
+            own = histories[index], slot if index in sampled else earlier_slot
+            learned[index] = _start_pair(directory.peers[index], slot, *own, envelope, known)
         if learned:
             learned = learn_collectors(learned, self._collectors, slot, known.excluded_slots)
-            self.matcher.replace_peers(learned, known, slot - self._export_slot)
-        # The history of a starting peer has this round's rows already.
-        self._add_rows(slot, export, accepted, {peer.index for peer in starting})
+            awaited_count = len(requests) - len(streaming)
+            self.matcher.replace_peers(learned, known, slot - self._export_slot, awaited_count)
+        # A history that this call has sampled has the rows of `export` already.
+        self._add_rows(slot, export, accepted, starting.keys() & sampled.keys())
+        kept = sampled if has_export else histories
+        self._histories = {index: each for index, each in kept.items() if index not in streaming}
 
         directory.request_keys(counterparties)
         results, status = [], self.matcher.get_status(known)
         for peer, channel in channels.items():
-            groups = (export if channel.sent_count else history).groups.get(peer.index, [])
-            groups = [each for each in groups if each.key_kind in channel.peer_key_kinds]
-            created = channel.create_envelopes(status, groups, peer.name in deferred_names)
+            rows: list[Group] | bytes
+            if peer.index in sampled and not channel.sent_count:
+                rows = encode_history(sampled[peer.index].rows, channel.peer_key_kinds)
+            else:
+                groups = export.groups.get(peer.index, [])
+                rows = [each for each in groups if each.key_kind in channel.peer_key_kinds]
+            created = channel.create_envelopes(status, rows, peer.name in deferred_names)
             results += [(peer, each) for each in created]
         return results
 
     def _replace_channels(self, graph: Graph, slot: int) -> list[int]:
         """Give a new channel to each peer that needs one.
 
-        Returns the peers in the history of `graph`, if it had to be read.
+        Returns the peers in the history of `graph`, if any channel or member is new.
         """
         peers = [
             peer
@@ -134,26 +153,17 @@ class Exchange:
             or peer.channel.is_broken
             or (peer.renewal_slot is not None and slot >= peer.renewal_slot)
         ]
-        if not peers and self._member_serial == self._directory.member_serial:
+        if self._member_serial != self._directory.member_serial:
+            self._member_serial, self._levels = self._directory.member_serial, None
+        elif not peers:
             return []
-        self._member_serial = self._directory.member_serial
-        levels = self._sampler.select_levels(graph, self._directory.map_codes(graph.bank_codes))
+        if self._levels is None:
+            code_peers = self._directory.map_codes(graph.bank_codes)
+            self._levels = self._sampler.select_levels(graph, code_peers)
         for peer in peers:
-            peer.channel = Channel(levels.get(peer.index, 0), list_key_kinds(graph))
+            peer.channel = Channel(self._levels.get(peer.index, 0), list_key_kinds(graph))
             peer.renewal_slot = None
-        return list(levels)
-
-    def _build_own_rows(self, sample: Export, slot: int) -> dict[int, tuple[Records, Indices]]:
-        """Return, by peer, the ROW records of the history's `sample` and their kinds of hashes."""
-        results, stop = {}, 0
-        for peer, groups in sample.groups.items():
-            rows = build_rows((peer, OWN, slot, each) for each in groups)
-            start, stop = stop, stop + len(rows)
-            rows["position"] = sample.indices[start:stop] + self.expired_row_count
-            rows["account"] = sample.accounts[start:stop]
-            sizes = [len(each.hashes) // 2 for each in groups]
-            results[peer] = rows, np.repeat([each.key_kind for each in groups], sizes)
-        return results
+        return list(self._levels)
 
     def _add_rows(
         self, slot: int, export: Export, accepted: dict[Peer, list[Envelope]], skipped: set[int]
@@ -164,8 +174,8 @@ class Exchange:
             for envelope in envelopes:
                 assert envelope.status is not None
                 statuses[peer.index] = envelope.status
-                if envelope.sequence:
-                    groups += [(peer.index, PEER, envelope.status.slot, i) for i in envelope.groups]
+                if isinstance(envelope.rows, list):
+                    groups += [(peer.index, PEER, envelope.status.slot, i) for i in envelope.rows]
         groups += [(peer, OWN, slot, i) for peer, each in export.groups.items() for i in each]
         rows = build_rows(groups)
         rows["position"][rows["holder"] == OWN] = export.indices + self.expired_row_count
@@ -211,20 +221,22 @@ def _accept_envelopes(
 def _start_pair(
     peer: Peer,
     slot: int,
-    own: tuple[Records, Indices] | None,
+    own: SampledHistory,
+    own_slot: int,
     envelope: Envelope,
     known: KnownFaults,
 ) -> PairHistory:
     """Return `learn_pair` for `peer`, request its kind of hash, and schedule the pair's renewal.
 
-    `own` is the bank's history in `slot`, from `_build_own_rows`, and `envelope` has the peer's.
+    `own` is the bank's history, which ends in `own_slot`, and `envelope` has the peer's.
     """
-    assert peer.channel is not None and envelope.status is not None
-    rows_by_kind = {}
-    for kind in peer.channel.key_kinds:
-        groups = (each for each in envelope.groups if each.key_kind == kind)
-        rows = build_rows((peer.index, PEER, envelope.status.slot, each) for each in groups)
-        rows_by_kind[kind] = np.concatenate((own[0][own[1] == kind], rows)) if own else rows
+    assert peer.channel and envelope.status and isinstance(envelope.rows, bytes)
+    own_rows = own.rows.build_records(peer.index, OWN, own_slot)
+    own_rows["position"], own_rows["account"] = own.positions, own.accounts
+    history = decode_history(envelope.rows)
+    rows = np.concatenate((own_rows, history.build_records(peer.index, PEER, envelope.status.slot)))
+    key_kinds = np.concatenate((own.rows.key_kinds, history.key_kinds))
+    rows_by_kind = {kind: rows.compress(key_kinds == kind) for kind in peer.channel.key_kinds}
     pair = learn_pair(rows_by_kind, slot, known.excluded_slots)
     peer.channel.key_kinds = () if pair.key_kind is None else (pair.key_kind,)
     period = HISTORY_SLOTS if pair.row_count >= _MIN_BASELINE_ROWS else SLOTS_PER_DAY

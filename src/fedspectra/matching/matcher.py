@@ -93,11 +93,16 @@ class Matcher:
         """With `_shares`: what `assess_rows` has found in `_assessed_slot`."""
 
     def replace_peers(
-        self, pairs: Mapping[int, PairHistory], known: KnownFaults, idle_slot_count: int
+        self,
+        pairs: Mapping[int, PairHistory],
+        known: KnownFaults,
+        idle_slot_count: int,
+        awaited_count: int,
     ) -> None:
         """Start again with the peers of `pairs`, and search their histories for a fault.
 
         The bank's history ends with an export that arrived `idle_slot_count` slots ago.
+        `awaited_count` further peers are about to send their histories.
         """
         peer_count, slot = max(pairs) + 1, self._slot
         for peer, pair in pairs.items():
@@ -116,16 +121,17 @@ class Matcher:
             self._batch_slot, self._batch = slot, {}
         for peer, pair in pairs.items():
             self._batch[peer] = pair._replace(unmatched_rows=NO_ROWS, matches=NO_MATCHES)
-        rates = self._search_batch(known)
+        rates = self._search_batch(known, awaited_count)
         for peer, pair in self._batch.items():
             self._counts[peer] = sum_healthy_counts(pair.counts, rates)
         self._baseline = compute_baseline(self._counts, self._parameters)
 
-    def _search_batch(self, known: KnownFaults) -> NDArray[np.float64]:
+    def _search_batch(self, known: KnownFaults, awaited_count: int) -> NDArray[np.float64]:
         """Return `find_history_faults` of the latest histories, and record those faults."""
         pairs = [each for each in self._batch.values() if each.key_kind is not None]
-        if 2 * len(pairs) <= np.count_nonzero(self._counts.any(axis=(1, 2, 3, 4))):
-            pairs = []  # A few renewed pairs do not represent the counterparties.
+        learned_count = np.count_nonzero(self._counts.any(axis=(1, 2, 3, 4)))
+        if 2 * len(pairs) <= learned_count or len(self._batch) <= awaited_count:
+            pairs = []  # A few renewed or early pairs do not represent the counterparties.
         all_rates = find_history_faults(pairs, known.is_accepted, self._parameters)
         for holder, rates in enumerate(all_rates):
             if not rates.any():

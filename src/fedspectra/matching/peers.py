@@ -117,8 +117,11 @@ class PeerDirectory:
             del self._awaited_peers[peer.index]
             return peer, plaintext
         if item_type in (_KEY_REQUEST, _KEY_REPLY):
+            # Two requests that cross answer each other.
+            is_crossed = peer.key is None and self._round_count < peer.key_request_round
+            is_crossed &= peer.key_retry_rounds == 2 * RETRY_ROUNDS
             self._set_key(peer, self._key.derive_pair_key(peer.name, content))
-            if item_type == _KEY_REQUEST:
+            if item_type == _KEY_REQUEST and not is_crossed:
                 self._requesting_peers[peer.index] = peer
         return None
 
@@ -128,9 +131,22 @@ class PeerDirectory:
             if self.peers[index].key is None:
                 self._awaited_peers[index] = self.peers[index]
 
+    def start_round(self) -> None:
+        """Advance the timeouts of the key requests and of the channels."""
+        self._round_count += 1
+        for peer in self.keyed_peers:
+            if peer.channel:
+                peer.channel.start_round()
+
+    def repeat_requests(self) -> None:
+        """Repeat each unanswered request at once, because the mailbox has lost its items."""
+        for peer in self.peers:
+            peer.key_request_round = 0
+            if peer.channel:
+                peer.channel.request_reply()
+
     def exchange_keys(self) -> list[Item]:
         """Return one exchange's key messages."""
-        self._round_count += 1
         offer = self._key.offer
         items = [Item(peer.name, _KEY_REPLY + offer) for peer in self._requesting_peers.values()]
         self._requesting_peers.clear()

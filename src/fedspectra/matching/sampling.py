@@ -1,7 +1,7 @@
 """Reads a graph's rows with other banks, and turns a keyed sample of them into hashes."""
 
 from collections import defaultdict
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from itertools import pairwise
 from typing import Any, NamedTuple
 
@@ -14,11 +14,11 @@ from fedspectra.graph.version import Graph
 from fedspectra.matching.clocks import RowKinds, find_latest_time
 from fedspectra.matching.collectors import Accounts, CollectorTable
 from fedspectra.matching.envelopes import Group
+from fedspectra.matching.history_rows import HISTORY_SLOTS, HistoryRows
 from fedspectra.matching.keys import PairKey
 from fedspectra.matching.ledger import ACCOUNTS, CREDIT, KEY_KINDS, REFERENCE
 from fedspectra.protocol.evidence import SLOT_SECONDS, SLOTS_PER_DAY
 
-HISTORY_SLOTS = 7 * SLOTS_PER_DAY
 NO_PEER = -1
 _PAIR_ROWS_RANGE = (2.0, 32.0)
 """Bounds on a pair's limit of sampled rows per slot. With more, rows in flight fill the hashes."""
@@ -39,7 +39,7 @@ class Request(NamedTuple):
 
 
 class Export(NamedTuple):
-    """The sample of the rows that one round appends, or of the history."""
+    """The sample of the rows that one round appends."""
 
     groups: Mapping[int, list[Group]] = {}
     """By peer."""
@@ -49,6 +49,15 @@ class Export(NamedTuple):
     """The payee of each of those rows."""
     peers: Sequence[int] = ()
     """All those that the rows name, also outside the sample."""
+
+
+class SampledHistory(NamedTuple):
+    """The bank's own history of one pair."""
+
+    rows: HistoryRows = HistoryRows()
+    positions: NDArray[np.uint32] = np.zeros(0, np.uint32)
+    accounts: Accounts = np.zeros(0, np.uint32)
+    """With `positions`: those fields of the ROW records of `rows`."""
 
 
 class _Rows(NamedTuple):
@@ -100,11 +109,16 @@ class RowSampler:
         return {int(peer): int(levels[peer]) for peer in np.flatnonzero(counts)}
 
     def sample_history(
-        self, graph: Graph, code_peers: Indices, requests: Mapping[int, Request]
-    ) -> Export:
+        self,
+        graph: Graph,
+        code_peers: Indices,
+        requests: Mapping[int, Request],
+        expired_row_count: int,
+    ) -> dict[int, SampledHistory]:
         """Return the sample of the last `HISTORY_SLOTS` for each peer of `requests`.
 
         Their arrival times are unknown, so their ages count back from the latest timestamp.
+        `expired_row_count` is the position of the first row of `graph`.
         """
         counts, samples = np.zeros(2 * HISTORY_SLOTS, np.int64), [np.zeros((3, 0), np.int64)]
         for rows in _iter_history(graph, code_peers):
@@ -116,7 +130,9 @@ class RowSampler:
             is_bulk[ages], rates = self._find_bulk(by_age[ages], gaps, np.zeros((0, 2)))
             if not len(self._recent_rates):
                 self._recent_rates = rates
-        return _split_groups(np.concatenate(samples, axis=1), is_bulk)
+        merged = np.concatenate(samples, axis=1)
+        merged[1] += expired_row_count
+        return _split_histories(merged, is_bulk, requests)
 
     def sample_export(
         self,
@@ -252,6 +268,23 @@ def find_repeats(cells: Indices, hashes: Indices, *endpoints: NDArray[np.uint32]
         keys = keys[order := keys.argsort()]
         is_repeat[order] |= keys != keys[keys.searchsorted(keys & ~0xFFFF)]
     return is_repeat
+
+
+def _split_histories(
+    samples: Indices, is_bulk: BoolArray, peers: Iterable[int]
+) -> dict[int, SampledHistory]:
+    """Return `samples` of `_sample_rows` for each of `peers`. `is_bulk` is by [age, direction]."""
+    order = samples[0].argsort()
+    keys = samples[0][order]
+    positions, accounts = (each.astype(np.uint32)[order] for each in samples[1:])
+    hashes, cells = keys.astype(np.uint16), (keys >> 16).astype(np.uint16) & 0x7FFF
+    cells = cells >> 1 << 2 | cells & 1
+    cells |= is_bulk[cells >> 4, cells >> 2 & 1].astype(np.uint16) << 1
+    ranges = {peer: slice(*keys.searchsorted((peer << 35, peer + 1 << 35))) for peer in peers}
+    return {
+        peer: SampledHistory(HistoryRows(cells[i], hashes[i]), positions[i], accounts[i])
+        for peer, i in ranges.items()
+    }
 
 
 def _split_groups(samples: Indices, is_bulk: BoolArray) -> Export:

@@ -35,8 +35,8 @@ from fedspectra.reconciliation.series import (
     encode_changes,
 )
 
-_RETRY_EXCHANGES, _MAX_RETRY_EXCHANGES = 6, 192
-"""After so many exchanges per period without an update the request is repeated, and the number
+_RETRY_ROUNDS, _MAX_RETRY_ROUNDS = 3, 96
+"""After so many rounds per period without an update the request is repeated, and the number
 doubles up to the maximum."""
 _REPEAT_DISTANCE = 64
 """An update that is at most this far behind is a repetition, and no sign of a gap."""
@@ -130,7 +130,7 @@ class Link:
         self._received_sequence = self._sent_sequence = 0
         self._crossed_sequence: int | None = None
         self._must_request = False
-        self._idle_count, self._retry_count = 0, _RETRY_EXCHANGES
+        self._idle_count, self._retry_count = 0, _RETRY_ROUNDS
         self._sent_serials = _Serials(0, 0, 0, False)
         self._sent_slots: Series | None = None
         self._sent_days: Series | None = None
@@ -144,12 +144,17 @@ class Link:
         if not period:
             self.mirror, self._received_sequence = None, 0
 
+    def repeat_request(self) -> None:
+        """Ask for the history again, unless it has arrived."""
+        self._must_request |= bool(self.period) and self.mirror is None
+
     def accept_envelope(self, envelope: CountEnvelope) -> None:
         """Apply `envelope`. An invalid update raises ValueError, and counts as lost."""
-        self._peer_period = envelope.period
-        # A request can cross the latest update.
+        # A request can cross the latest update. The first one has crossed any history.
         current = None, self._sent_sequence, self._crossed_sequence
-        if not envelope.period or envelope.last_sequence not in current:
+        is_current = envelope.last_sequence in current or self._peer_period is None
+        self._peer_period = envelope.period
+        if not (envelope.period and is_current):
             self._update_count, self._sent_slots, self._sent_days = 0, None, None
         if (update := envelope.update) is None:
             return
@@ -161,7 +166,7 @@ class Link:
             return
         self._apply_update(update)
         self._received_sequence = update.sequence
-        self._idle_count, self._retry_count = 0, _RETRY_EXCHANGES
+        self._idle_count, self._retry_count = 0, _RETRY_ROUNDS
 
     def create_envelope(self, publication: Publication, is_final: bool) -> CountEnvelope | None:
         """Return this exchange's envelope, or None if the counterparty needs nothing.
@@ -169,10 +174,10 @@ class Link:
         An exchange that `is_final` in its round has no update but a history: the counterparty would
         not use it before the next one.
         """
-        self._idle_count += 1
+        self._idle_count += not is_final
         if self.period and self._idle_count >= self._retry_count * self.period:
             self._must_request, self._idle_count = True, 0
-            self._retry_count = min(2 * self._retry_count, _MAX_RETRY_EXCHANGES // self.period)
+            self._retry_count = min(2 * self._retry_count, _MAX_RETRY_ROUNDS // self.period)
         # A reference probably wants the bank's counts too, and gets them an exchange sooner.
         period = self.period if self._peer_period is None else self._peer_period
         previous_sequence = self._sent_sequence

@@ -126,6 +126,11 @@ class Reconciler:
             link.set_period(self._subscription[1])
         link.accept_envelope(envelope)
 
+    def repeat_requests(self) -> None:
+        """Ask again for each missing history, because the mailbox has lost its items."""
+        for link in self._references.values():
+            link.repeat_request()
+
     def remove_link(self, name: str) -> None:
         """Discard the counts of the counterparty `name`, because a code no longer names it."""
         self._links.pop(name, None)

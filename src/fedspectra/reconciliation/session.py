@@ -28,13 +28,15 @@ class Bundle(msgspec.Struct, array_like=True, omit_defaults=True):
     """The plaintext of one item."""
 
     counts: CountEnvelope | None = None
+    former_hashes: list[msgspec.Raw] = []
+    """Those of release 0.4, which are ignored. That release ignores the next field."""
     hashes: list[Envelope] = []
 
     @property
     def has_history(self) -> bool:
         """Whether it starts a pair's counts or hashes, and so is outside a round's budget."""
         update = self.counts.update if self.counts else None
-        return bool(update and update.is_history) or any(i.sequence == 0 for i in self.hashes)
+        return bool(update and update.is_history) or any(i.is_history for i in self.hashes)
 
 
 _decoder = msgspec.msgpack.Decoder(Bundle)
@@ -69,7 +71,7 @@ class PeerSession:
             self._directory, matching_parameters
         )
         self.reconciler, self._counter = Reconciler(memory), RowCounter()
-        self._outbox = Outbox()
+        self._outbox, self._mailbox_id = Outbox(), ""
         self._counted: tuple[Timeline, list[str | None], Counts] | None = None
 
     def exchange_items(
@@ -78,6 +80,8 @@ class PeerSession:
         """Process the mailbox's new `replies`. Return the items to post and, if the exchange
         `is_final` in its round, the findings about the `pinned` graph."""
         directory, reconciler, (graph, _, time, entry) = self._directory, self.reconciler, pinned
+        if not is_final:
+            directory.start_round()
         received = self._open_replies(replies)
         if counts := self._count_rows(pinned):
             reconciler.update_counts(counts, entry.incidents if entry else ())
@@ -119,6 +123,10 @@ class PeerSession:
         received = []
         for reply in replies:
             members, mailbox_id = reply.decode_members(), reply.cursor.mailbox_id
+            if self._mailbox_id not in ("", mailbox_id):
+                self._directory.repeat_requests()
+                self.reconciler.repeat_requests()
+            self._mailbox_id = mailbox_id
             for name in self._directory.add_members(members, mailbox_id):
                 self.reconciler.remove_link(name)
             for item in reply.items:

@@ -1,0 +1,139 @@
+"""What a start costs: the size of a history, and how often it is sent."""
+
+import zlib
+from collections import Counter, defaultdict
+
+import msgspec
+import numpy as np
+import pytest
+
+from fedspectra.coordinator.mailbox import Mailbox
+from fedspectra.matching.history_rows import (
+    HISTORY_SLOTS,
+    HistoryRows,
+    decode_history,
+    encode_history,
+)
+from fedspectra.matching.sampling import RowSampler
+from fedspectra.reconciliation.session import Bundle
+from fedspectra.reconciliation.timeline import build_timeline
+from tests.support.matching import Consortium, create_payments
+
+BANK_COUNT = 4
+LINK_COUNT = BANK_COUNT * (BANK_COUNT - 1)
+
+
+def create_history(row_count, flag_mask):
+    random = np.random.default_rng(row_count)
+    ages, flags = (
+        random.integers(HISTORY_SLOTS, size=row_count),
+        random.integers(16, size=row_count),
+    )
+    cells = np.sort(ages << 4 | flags & flag_mask).astype(np.uint16)
+    return HistoryRows(cells, random.integers(1 << 16, size=row_count, dtype=np.uint16))
+
+
+@pytest.mark.parametrize("row_count", [0, 1, 20, 2600, 130_000])
+@pytest.mark.parametrize("key_kinds", [(), (1,), (0, 1)])
+def test_decoding_returns_the_rows_of_the_requested_kinds(row_count, key_kinds):
+    history = create_history(row_count, 15)
+    is_requested = np.isin(history.cells >> 3 & 1, key_kinds)
+    decoded = decode_history(encode_history(history, key_kinds))
+    assert np.array_equal(decoded, np.array(history)[:, is_requested])
+
+
+def test_row_of_a_typical_pair_takes_under_20_bits():
+    assert 8 * len(encode_history(create_history(2600, 4), (0,))) < 20 * 2600
+
+
+@pytest.mark.parametrize(
+    "content",
+    [
+        b"",
+        b"\xff" * 8,
+        zlib.compress(b"\0\0", wbits=-15),
+        zlib.compress(b"\0", wbits=-15) + b"x",
+        zlib.compress(b"\0\xff", wbits=-15) + b"xx",
+        zlib.compress(bytes(1 << 20), wbits=-15) + b"xx",
+    ],
+    ids=["empty", "no_deflate", "no_hashes", "odd_length", "too_old", "too_many_cells"],
+)
+def test_malformed_history_is_refused(content):
+    with pytest.raises(ValueError, match="history"):
+        decode_history(content)
+
+
+class Start:
+    """Counts what the banks send. `get_delay` returns the rounds that an item takes, or None."""
+
+    def __init__(self, get_delay=lambda step, kinds: 0):
+        consortium = Consortium(payments=create_payments(BANK_COUNT, 40, 20))
+        self.network, self.series, self.get_delay = consortium.network, consortium.series, get_delay
+        self.counts, self.queues, self.scored_steps = (
+            Counter(),
+            defaultdict(list),
+            defaultdict(list),
+        )
+
+    def run_steps(self, steps):
+        for self.step in steps:
+            graphs = {name: each.get_snapshot(self.step) for name, each in self.series.items()}
+            timelines = {name: build_timeline(each) for name, each in graphs.items()}
+            results = self.network.run_round(self.step, graphs, {}, self.delay_items, timelines)
+            for name in (name for name, each in results.items() if "matching" in each):
+                self.scored_steps[name].append(self.step)
+        return self
+
+    def delay_items(self, sender, items):
+        for item in items:
+            self.counts.update(kinds := self.list_kinds(sender, item))
+            if (delay := self.get_delay(self.step, kinds)) is not None:
+                self.queues[sender].append((self.step + delay, item))
+        posted, queue, self.queues[sender] = [], self.queues[sender], []
+        for step, item in queue:
+            if step > self.step or any(each.bank == item.bank for _, each in self.queues[sender]):
+                self.queues[sender].append((step, item))
+            else:
+                posted.append(item)
+        return posted
+
+    def list_kinds(self, sender, item):
+        if item.content[:1] != b"\x03":
+            return ["key"]
+        key = self.network.keys[item.bank].derive_pair_key(sender, self.network.keys[sender].offer)
+        bundle = msgspec.msgpack.decode(key.decrypt_envelope(item.content[1:]), type=Bundle)
+        update = bundle.counts and bundle.counts.update
+        kinds = ["hashes" for each in bundle.hashes if each.is_history]
+        return kinds + ["counts"] * bool(update and update.is_history)
+
+
+def test_start_sends_everything_once_and_has_evidence_a_round_after_the_first_append(monkeypatch):
+    calls, sample_history = [], RowSampler.sample_history
+    monkeypatch.setattr(
+        RowSampler, "sample_history", lambda *args: calls.append(1) or sample_history(*args)
+    )
+    start = Start().run_steps(range(5))
+    assert start.counts == dict.fromkeys(("key", "counts", "hashes"), LINK_COUNT)
+    assert start.scored_steps == {name: [2, 3, 4] for name in start.series}
+    assert len(calls) == BANK_COUNT
+
+
+@pytest.mark.parametrize(("kind", "delay"), [("hashes", 1), ("hashes", 12), ("counts", 1)])
+def test_delayed_history_is_sent_once(kind, delay):
+    start = Start(lambda step, kinds: delay * (kind in kinds)).run_steps(range(delay + 7))
+    assert start.counts[kind] == LINK_COUNT
+    assert all(delay + 6 in start.scored_steps[name] for name in start.series)
+
+
+def test_lost_history_is_sent_once_more_however_late_that_copy_is():
+    start = Start(lambda step, kinds: (None if step < 2 else 6) if "hashes" in kinds else 0)
+    start.run_steps(range(16))
+    assert start.counts["hashes"] == 2 * LINK_COUNT
+    assert all(15 in start.scored_steps[name] for name in start.series)
+
+
+def test_new_mailbox_ends_the_backoff_of_a_start():
+    start = Start(lambda step, kinds: None if step < 16 else 0).run_steps(range(16))
+    start.network.mailbox = Mailbox()
+    start.run_steps(range(16, 21))
+    assert all(20 in start.scored_steps[name] for name in start.series)
