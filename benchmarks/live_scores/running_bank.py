@@ -5,7 +5,7 @@ import os
 import subprocess
 import sys
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
@@ -130,9 +130,11 @@ class RunningBank:
 
 
 @contextmanager
-def run_bank(feed: PartFeed, config_path: Path) -> Iterator[RunningBank]:
-    """Start the client, and yield once it has published a file."""
-    command = [sys.executable, "-m", "benchmarks.live_scores.client", config_path]
+def run_bank(
+    feed: PartFeed, config_path: Path, launcher: Sequence[str] = ()
+) -> Iterator[RunningBank]:
+    """Start the client after the words of `launcher`, and yield once it has published a file."""
+    command = [*launcher, sys.executable, "-m", "benchmarks.live_scores.client", config_path]
     (config_path.parent / "scores").mkdir(exist_ok=True)
     with (
         (config_path.parent / "client.log").open("a") as log,
