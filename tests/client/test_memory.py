@@ -1,12 +1,14 @@
 """What a bank does when its memory limit is too low for its graph."""
 
 import numpy as np
+import polars as pl
 import pytest
 
 from fedspectra.client import prediction
 from fedspectra.client.scored_graphs import ScoredGraphs
 from fedspectra.client.scoring.scorer import AccountScorer
 from fedspectra.graph import memory
+from fedspectra.graph.build import build_graph
 from fedspectra.graph.ingest import capacity, table_reader
 from fedspectra.system import memory_limit
 
@@ -41,6 +43,24 @@ def test_needed_memory_is_logged_before_the_files_are_read(tmp_path, files, monk
         files.ingest_into(ScoredGraphs(tmp_path / "state"))
 
     assert "needs about 1 GiB of memory" in caplog.text
+
+
+def test_columns_that_are_read_in_order_need_no_memory():
+    accounts = pl.DataFrame({"account_id": range(100), "label": 1})
+    transfers = pl.DataFrame({"src": range(100), "dst": 0})
+    plain, with_routing, with_amount = (
+        build_graph(*tables).storage.client_bytes
+        for tables in (
+            (accounts, transfers),
+            (
+                accounts.with_columns(labelled_at=1.7e9),
+                transfers.with_columns(src_bank=pl.lit("a"), dst_bank=pl.lit("b")),
+            ),
+            (accounts, transfers.with_columns(amount=1.0)),
+        )
+    )
+
+    assert (with_routing, with_amount) == (plain, plain + 4 * len(transfers))
 
 
 def test_predict_without_spare_memory_gives_the_same_scores_in_batches(

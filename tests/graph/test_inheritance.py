@@ -1,5 +1,7 @@
 """A graph reuses the indexes of an earlier one, in the writing process and in a reading one."""
 
+import weakref
+
 import numpy as np
 import polars as pl
 import pytest
@@ -90,3 +92,19 @@ def test_account_update_resolves_the_labels_again_only_if_it_changes_one(bank, m
     assert graph.labels.tolist() == expected.labels.tolist()
     np.testing.assert_array_equal(graph.label_times, expected.label_times)
     assert find_changed_accounts(graph, earlier).tolist() == [2]
+
+
+def test_superseded_snapshot_keeps_its_degrees_only_while_they_are_in_use(bank):
+    earlier = bank.ingest()
+    used, unused = earlier.out_degree, weakref.ref(earlier.in_degree)
+    expected = earlier.in_degree.tolist()
+    bank.add_transfers(100)
+
+    graph = bank.ingest()
+
+    inherited = graph.out_degree
+    graph.inherit_indexes(earlier)  # As the extension of an empty repair does.
+    assert graph.out_degree is inherited
+    assert earlier.out_degree is used
+    assert unused() is None
+    assert earlier.in_degree.tolist() == expected

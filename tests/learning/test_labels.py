@@ -6,7 +6,8 @@ from fedspectra.learning.labels import draw_balanced_sample, group_labelled_acco
 from tests.support.learning.small_banks import create_frames
 
 
-def test_held_out_accounts_are_a_tenth_and_independent_of_the_row_order():
+def test_held_out_accounts_are_a_tenth_and_independent_of_the_row_order(monkeypatch):
+    monkeypatch.setattr("fedspectra.learning.labels._CHUNK_SIZE", 700)
     accounts, transfers = create_frames(0, account_count=3000)
     held_out_ids = []
     for table in (accounts, accounts.reverse()):

@@ -36,7 +36,7 @@ def test_scores_equal_those_of_the_predictor_with_any_memory(
     predictors, monkeypatch, spare_bytes_per_node
 ):
     graph = predictors[1].builder.graph
-    limit = graph.storage.byte_count + 110 * len(ROWS) + spare_bytes_per_node * graph.node_count
+    limit = graph.storage.client_bytes + spare_bytes_per_node * graph.node_count
     monkeypatch.setattr(memory_limit, "read_memory_limit", lambda: limit)
     table = advance_table(*predictors)
 

@@ -7,7 +7,7 @@ from hypothesis import strategies as st
 from scipy.sparse.csgraph import laplacian
 
 from fedspectra.graph.build import build_graph
-from fedspectra.protocol.signature import validate_signature
+from fedspectra.protocol.signature import MIN_ACCOUNT_COUNT, validate_signature
 from fedspectra.signature import compute_signature, degrees
 
 GRAPH_SIZE = 12
@@ -57,3 +57,19 @@ def test_estimate_for_large_graph_is_close_to_exact_value(monkeypatch):
     monkeypatch.setattr(degrees, "SPACED_ROW_COUNT", 20_000)
     estimate = degrees.compute_degree_laplacian(graph, includes_hubs=True)
     assert estimate == pytest.approx(exact, rel=0.03)
+
+
+@pytest.mark.parametrize("exact_row_count", [0, 10**6])
+def test_hubs_of_all_chunks_are_omitted(monkeypatch, exact_row_count):
+    edges = np.random.default_rng(0).zipf(1.5, (5000, 2)) * 7919 % 1000
+    degree = np.bincount(edges.ravel()).astype(float)
+    degree[degree > np.sort(degree)[-MIN_ACCOUNT_COUNT]] = 0
+    sent, received = degree[edges].T
+    expected = np.square(sent - received)[sent * received > 0].sum() / (degree @ degree)
+    monkeypatch.setattr(degrees, "EXACT_ROW_COUNT", exact_row_count)
+    monkeypatch.setattr(degrees, "SPACED_ROW_COUNT", len(edges))
+    monkeypatch.setattr(degrees, "_CHUNK_SIZE", 90)
+
+    assert degrees.compute_degree_laplacian(build_from_edges(edges, 1000)) == pytest.approx(
+        expected
+    )

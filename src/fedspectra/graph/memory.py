@@ -1,4 +1,4 @@
-"""The memory that a graph store needs. It is read at random, so all of it must be cached."""
+"""The memory that a client needs. It reads most of its store at random, so that must be cached."""
 
 import logging
 import math
@@ -8,26 +8,27 @@ from fedspectra.system import memory_limit
 
 logger = logging.getLogger(__name__)
 
-_CLIENT_BYTES_PER_ACCOUNT = 110
-"""The anonymous memory of a large bank's client: 4.0 GiB at 40M accounts."""
+_FIXED_CLIENT_BYTES = 700_000_000
+"""The interpreter, the libraries, the examples and the free blocks of the allocators."""
+_CLIENT_BYTES_PER_NODE = 42
+"""The table of node keys, the account rows, and the degrees of two snapshots."""
+_CLIENT_BYTES_PER_ACCOUNT = 16
+"""The labels of the graph, of live scores and of a round, and that round's lists of rows."""
 _GIB = 1 << 30
 
 
-def has_spare_memory(store_bytes: int, account_count: int, byte_count: int) -> bool:
-    """Return whether `byte_count` more bytes fit beside a client and its store."""
-    needed_bytes = _estimate_client_bytes(store_bytes, account_count) + byte_count
-    return needed_bytes <= memory_limit.read_memory_limit()
+def estimate_client_bytes(cached_bytes: int, node_count: int, account_count: int) -> int:
+    """Return the memory of a client without its scorer, with the `cached_bytes` of its store."""
+    anonymous_bytes = (
+        _CLIENT_BYTES_PER_NODE * node_count + _CLIENT_BYTES_PER_ACCOUNT * account_count
+    )
+    return cached_bytes + _FIXED_CLIENT_BYTES + anonymous_bytes
 
 
-def check_memory(store_bytes: int, account_count: int) -> None:
-    """Log how much memory a client with such a store needs, if it has less."""
-    if not has_spare_memory(store_bytes, account_count, 0):
-        needed_gib = math.ceil(_estimate_client_bytes(store_bytes, account_count) / _GIB)
-        _warn_once(needed_gib, memory_limit.read_memory_limit() / _GIB)
-
-
-def _estimate_client_bytes(store_bytes: int, account_count: int) -> int:
-    return store_bytes + _CLIENT_BYTES_PER_ACCOUNT * account_count
+def check_memory(needed_bytes: int) -> None:
+    """Log that a client needs `needed_bytes`, if it has less."""
+    if needed_bytes > (limit := memory_limit.read_memory_limit()):
+        _warn_once(math.ceil(needed_bytes / _GIB), limit / _GIB)
 
 
 @cache

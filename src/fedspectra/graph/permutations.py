@@ -67,4 +67,5 @@ def _match_accounts(reference: Graph, graph: Graph) -> NDArray[np.int64] | None:
 
 
 def _get_times(graph: Graph) -> NDArray[Any]:
-    return np.full(graph.account_count, np.nan) if graph.label_times is None else graph.label_times
+    times = graph.label_times
+    return np.full(graph.account_count, np.nan) if times is None else times

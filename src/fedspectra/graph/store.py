@@ -448,7 +448,7 @@ class GraphStore:
         if earlier and earlier.storage.layout.accounts == record.layout.accounts:
             indexes.account_values = earlier.storage.account_values
         snapshot = LoadedSnapshot(record.layout, FileStorage(self._arrays, self._mappings), indexes)
-        check_memory(snapshot.byte_count, len(snapshot.account_nodes))
+        check_memory(snapshot.client_bytes)
         self._verifier.verify_arrays(snapshot.arrays, record.checksums)
         if earlier:
             with self._index_lock:

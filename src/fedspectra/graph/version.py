@@ -6,13 +6,13 @@ from collections.abc import Iterator, Sequence
 from functools import cached_property, partial
 from itertools import accumulate
 from typing import Any
+from weakref import WeakValueDictionary
 
 import msgspec
 import numpy as np
 import polars as pl
 from numpy.typing import NDArray
 
-from fedspectra.graph import memory
 from fedspectra.graph.index.adjacency import Adjacency, AdjacencyTables
 from fedspectra.graph.index.newest import Newest
 from fedspectra.graph.index.node_set import list_distinct_nodes
@@ -38,6 +38,7 @@ from fedspectra.graph.transfers import (
 )
 from fedspectra.kernels.gather import gather_columns
 from fedspectra.kernels.threads import run_concurrently
+from fedspectra.system import memory_limit
 from fedspectra.tables import TableOptions
 
 _CHUNK_ROW_COUNT = 1 << 22
@@ -94,6 +95,7 @@ class Graph:
         self._adjacencies: dict[Direction, Adjacency] = {}
         self._adjacency_lock = threading.Lock()
         self._degrees: dict[Direction, NDArray[np.uint32]] = {}
+        self._released_degrees = WeakValueDictionary[Direction, NDArray[np.uint32]]()
 
     @cached_property
     def version(self) -> str:
@@ -113,8 +115,16 @@ class Graph:
 
     @property
     def label_times(self) -> NDArray[np.float64] | None:
-        """Each account's `labelled_at`, or NaN. None if no table has that column."""
-        return self.storage.labels.times
+        """Each account's `labelled_at`, or NaN. None if no table has that column.
+
+        Each access reads the tables again.
+        """
+        return self.storage.compute_labels().times
+
+    @property
+    def positive_label_times(self) -> NDArray[np.float64]:
+        """The `labelled_at`, or NaN, of the accounts whose class is positive, in row order."""
+        return self.storage.labels.positive_times
 
     @property
     def undecided_accounts(self) -> NDArray[np.int32]:
@@ -220,7 +230,8 @@ class Graph:
         """Index the overlay now, and update the degrees that `earlier` has counted.
 
         If `earlier` shares rows with this graph, only the endpoints of the rows that just one of
-        the two shows are read.
+        the two shows are read. A superseded snapshot then keeps its degrees only while they are in
+        use, because the steps of a client hold up to six graphs, and most need no degrees.
         """
         changes = self.list_changed_transfers(earlier)
 
@@ -233,11 +244,15 @@ class Graph:
                 )
                 self._adjacencies.setdefault(direction, updated)
             adjacency = self._get_adjacency(direction)
-            if changes and (degrees := earlier._degrees.get(direction)) is not None:
+            degrees = None if direction in self._degrees else earlier._find_degrees(direction)
+            if changes and degrees is not None:
                 nodes = list_distinct_nodes(endpoints, self.node_count)
                 self._degrees[direction] = adjacency.update_degrees(degrees, nodes, self.node_count)
 
         run_concurrently(*(partial(inherit_direction, each) for each in ENDPOINT_COLUMNS))
+        if changes and earlier.snapshot < self.snapshot:
+            earlier._released_degrees.update(earlier._degrees.copy())
+            earlier._degrees = {}
 
     def list_changed_transfers(self, earlier: "Graph") -> list[Transfers]:
         """Return the transfers appended since `earlier`, the expired ones, and those hidden in one.
@@ -286,7 +301,7 @@ class Graph:
 
     def has_spare_memory(self, byte_count: int) -> bool:
         """Return whether `byte_count` bytes fit beside this graph and a client that uses it."""
-        return memory.has_spare_memory(self.storage.byte_count, self.account_count, byte_count)
+        return self.storage.client_bytes + byte_count <= memory_limit.read_memory_limit()
 
     def has_resident_rows(self) -> bool:
         """Return whether the snapshot's endpoints and `columns` are in memory."""
@@ -435,10 +450,14 @@ class Graph:
         pairs = [*map(self.get_column_pair, names)]
         return dict(zip(names, gather_columns(pairs, rows), strict=True))
 
+    def _find_degrees(self, direction: Direction) -> NDArray[np.uint32] | None:
+        return self._degrees.get(direction, self._released_degrees.get(direction))
+
     def _get_degrees(self, direction: Direction) -> NDArray[np.uint32]:
-        if direction not in self._degrees:
-            self._degrees[direction] = self._get_adjacency(direction).count_degrees(self.node_count)
-        return self._degrees[direction]
+        if (degrees := self._find_degrees(direction)) is None:
+            degrees = self._get_adjacency(direction).count_degrees(self.node_count)
+            self._degrees[direction] = degrees
+        return degrees
 
     def _get_adjacency(self, direction: Direction) -> Adjacency:
         if direction not in self._adjacencies:

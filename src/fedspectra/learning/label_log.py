@@ -166,11 +166,10 @@ def _read_fraud_labels(
     """Return the ascending keys, the labels and the `labelled_at` or NaN of the fraud labels."""
     rows = np.flatnonzero(graph.labels > 0)
     keys, labels = graph.node_keys[graph.account_nodes[rows]], graph.labels[rows]
-    dates = np.full(len(rows), np.nan) if graph.label_times is None else graph.label_times[rows]
     # A closed account may leave the accounts table before its label arrives.
     unmatched = graph.read_unmatched_labels()
     keys, labels = np.append(keys, unmatched.keys), np.append(labels, unmatched.classes)
-    dates = np.append(dates, unmatched.times)
+    dates = np.append(graph.positive_label_times, unmatched.times)
     order = np.argsort(keys)
     order = order[(labels[order] > 0) & (labels[order] < class_count)]
     return keys[order], labels[order], dates[order]

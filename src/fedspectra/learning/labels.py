@@ -6,13 +6,15 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
+from fedspectra.arrays import BoolArray, Int64Array, UInt32Array, UInt64Array
 from fedspectra.graph.version import Graph
-from fedspectra.kernels.compilation import compile_kernel
+from fedspectra.kernels.compilation import compile_kernel, view_read_only
 from fedspectra.kernels.threads import run_in_parallel
 from fedspectra.learning.bank_labels import read_bank_labels
 from fedspectra.learning.label_log import has_transfers
 
 HELD_OUT_PERCENT = 10
+_CHUNK_SIZE = 1 << 19
 
 AccountRows = NDArray[np.int64]
 
@@ -39,45 +41,64 @@ def count_other_labels(
 
 def group_labelled_accounts(
     graph: Graph, labels: NDArray[np.int16], class_count: int
-) -> tuple[list[AccountRows], list[AccountRows]]:
-    """Return the account rows of each class for training, and the held-out ones.
+) -> tuple[list[UInt32Array], list[UInt32Array]]:
+    """Return the ascending account rows of each class for training, and the held-out ones.
 
     The split is by the hash of the account id, so it is the same in every snapshot.
     """
+    is_held_out = np.empty(len(labels), np.bool_)
+    arguments = (view_read_only(labels), is_held_out, class_count)
+    keys = (view_read_only(graph.account_nodes), view_read_only(graph.node_keys))
+    counts = np.array(
+        run_in_parallel(_count_groups, len(labels), *arguments, *keys, chunk_size=_CHUNK_SIZE),
+        np.int64,
+    ).reshape(-1, 2 * class_count)
+    starts = (counts.T.cumsum().reshape(counts.T.shape).T - counts).copy()
+    rows = np.empty(counts.sum(), np.uint32)
 
-    def group_chunk(start: int, stop: int) -> list[AccountRows]:
-        rows = start + np.flatnonzero(labels[start:stop] >= 0)
-        rows, ends = _sort_into_groups(
-            rows, labels, graph.account_nodes, graph.node_keys, class_count
-        )
-        return np.split(rows, ends[:-1])
+    def write_chunk(start: int, stop: int) -> None:
+        _write_groups(start, stop, *arguments, starts[start // _CHUNK_SIZE], rows)
 
-    chunks = run_in_parallel(group_chunk, max(len(labels), 1), chunk_size=1 << 19)
-    groups = [np.concatenate(parts) for parts in zip(*chunks, strict=True)]
+    run_in_parallel(write_chunk, len(labels), chunk_size=_CHUNK_SIZE)
+    groups = np.split(rows, counts.sum(axis=0).cumsum()[:-1])
     return groups[:class_count], groups[class_count:]
 
 
 @compile_kernel
-def _sort_into_groups(
-    rows: AccountRows,
+def _count_groups(
+    start: int,
+    stop: int,
     labels: NDArray[np.int16],
-    account_nodes: NDArray[np.uint32],
-    node_keys: NDArray[np.uint64],
+    is_held_out: BoolArray,
     class_count: int,
-) -> tuple[AccountRows, NDArray[np.int64]]:
-    groups = np.empty(len(rows), np.int32)
-    positions = np.zeros(2 * class_count + 1, np.int64)
-    for index, row in enumerate(rows):
-        is_held_out = node_keys[account_nodes[row]] % np.uint64(100) < HELD_OUT_PERCENT
-        groups[index] = labels[row] + is_held_out * class_count
-        positions[groups[index] + 1] += 1
-    for index in range(1, len(positions)):
-        positions[index] += positions[index - 1]
-    sorted_rows = np.empty_like(rows)
-    for index, group in enumerate(groups):
-        sorted_rows[positions[group]] = rows[index]
-        positions[group] += 1
-    return sorted_rows, positions[:-1]
+    account_nodes: UInt32Array,
+    node_keys: UInt64Array,
+) -> Int64Array:
+    """Fill `is_held_out` for the labelled rows `start:stop`, and return each group's count."""
+    counts = np.zeros(2 * class_count, np.int64)
+    for row in range(start, stop):
+        if labels[row] >= 0:
+            is_held_out[row] = node_keys[account_nodes[row]] % np.uint64(100) < HELD_OUT_PERCENT
+            counts[labels[row] + is_held_out[row] * class_count] += 1
+    return counts
+
+
+@compile_kernel
+def _write_groups(
+    start: int,
+    stop: int,
+    labels: NDArray[np.int16],
+    is_held_out: BoolArray,
+    class_count: int,
+    positions: Int64Array,
+    rows: UInt32Array,
+) -> None:
+    """Write the labelled rows `start:stop` to `rows`, and advance each group's `positions`."""
+    for row in range(start, stop):
+        if labels[row] >= 0:
+            group = labels[row] + is_held_out[row] * class_count
+            rows[positions[group]] = row
+            positions[group] += 1
 
 
 @dataclass(frozen=True)
@@ -103,7 +124,7 @@ def allocate_sample(class_sizes: Sequence[int], size: int, minority_size: int) -
 
 
 def draw_balanced_sample(
-    class_rows: Sequence[AccountRows],
+    class_rows: Sequence[UInt32Array],
     size: int,
     generator: np.random.Generator,
     minority_size: int | None = None,
@@ -119,4 +140,6 @@ def draw_balanced_sample(
         for rows, count in zip(class_rows, counts, strict=True)
     ]
     inclusion_rates = np.maximum(counts, 1) / np.maximum(sizes, 1)
-    return BalancedSample(np.concatenate(chosen), inclusion_rates.astype(np.float32))
+    return BalancedSample(
+        np.concatenate(chosen, dtype=np.int64), inclusion_rates.astype(np.float32)
+    )

@@ -5,6 +5,7 @@ from functools import cached_property
 
 import numpy as np
 
+from fedspectra.arrays import UInt32Array
 from fedspectra.graph.version import Graph
 from fedspectra.learning.bank_labels import read_bank_labels
 from fedspectra.learning.batch import Batch
@@ -15,7 +16,6 @@ from fedspectra.learning.inputs.faults import FaultRates
 from fedspectra.learning.inputs.subgraphs import sample_subgraph
 from fedspectra.learning.label_log import LabelLog, update_label_log
 from fedspectra.learning.labels import (
-    AccountRows,
     BalancedSample,
     count_other_labels,
     draw_balanced_sample,
@@ -93,7 +93,7 @@ class TrainingSet:
         return next(self._build_batches(self.builder, [sample]))
 
     @cached_property
-    def _class_rows(self) -> tuple[list[AccountRows], list[AccountRows]]:
+    def _class_rows(self) -> tuple[list[UInt32Array], list[UInt32Array]]:
         graph, class_count = self.builder.graph, self.builder.shape.class_count
         return group_labelled_accounts(graph, self._labels.targets, class_count)
 

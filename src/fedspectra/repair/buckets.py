@@ -4,6 +4,7 @@ Gathering them through the index would read the store at random, which is severa
 far slower still once the store exceeds the page cache (journal/repair-passes.md).
 """
 
+import sys
 from collections.abc import Callable, Sequence
 from typing import Any, NamedTuple
 
@@ -29,10 +30,16 @@ class KeyedTable(NamedTuple):
     read_chunk: Callable[[int, int], tuple[UInt64Array, Columns]]
 
 
-def visit_buckets(step: str, tables: Sequence[KeyedTable], visit: Callable[..., None]) -> None:
+def visit_buckets(
+    step: str,
+    tables: Sequence[KeyedTable],
+    visit: Callable[..., None],
+    max_bytes: int = sys.maxsize,
+) -> None:
     """Call `visit` for each bucket, in parallel, with the `Columns` of each of `tables`.
 
     Equal keys share a bucket, in the order of their rows. `step` names the work in the log.
+    The buckets of one pass over the tables take at most about `max_bytes`.
     """
     byte_count = sum(
         table.row_count * column.itemsize
@@ -40,7 +47,7 @@ def visit_buckets(step: str, tables: Sequence[KeyedTable], visit: Callable[..., 
         for column in table.read_chunk(0, 0)[1]
     )
     bucket_count = sum(table.row_count for table in tables) // _BUCKET_ROW_COUNT + 1
-    pass_size = -(-bucket_count // (byte_count // _PASS_BYTES + 1))
+    pass_size = -(-bucket_count // (byte_count // min(max_bytes, _PASS_BYTES) + 1))
     progress = ProgressLog(f"{step}, buckets", bucket_count)
 
     def run_pass(first: int, size: int) -> None:

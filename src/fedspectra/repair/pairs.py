@@ -1,5 +1,6 @@
 """Classifies each row by the other rows from its sender to its receiver."""
 
+import math
 from dataclasses import replace
 from typing import Any, NamedTuple, Self
 
@@ -13,6 +14,7 @@ from fedspectra.graph.transfers import Transfers
 from fedspectra.graph.version import Graph
 from fedspectra.repair.buckets import Columns, KeyedTable, visit_buckets
 from fedspectra.repair.rows import Rows, measure_time_range, sample_rows
+from fedspectra.system import memory_limit
 
 PairClasses = NDArray[np.uint8]
 
@@ -28,6 +30,8 @@ CLASS_COUNT = 32
 """The last class has delays from half of the window."""
 _MAX_INDEXED_SHARE = 0.1
 """For more of the rows, a sequential pass over all rows is faster than the index."""
+_MAX_MEMORY_SHARE = 1 / 32
+"""Larger buckets would displace the cached rows, which costs more than further passes over them."""
 
 
 class PairClassifier(NamedTuple):
@@ -74,7 +78,8 @@ class PairClassifier(NamedTuple):
             classes[transfers.row] = self._classify_transfers(transfers)
 
         table = KeyedTable(snapshot.row_count, read_chunk)
-        visit_buckets("Repair: comparing transfers", [table], classify_bucket)
+        max_bytes = math.ceil(_MAX_MEMORY_SHARE * memory_limit.read_memory_limit())
+        visit_buckets("Repair: comparing transfers", [table], classify_bucket, max_bytes)
         return classes
 
     def _classify_transfers(self, transfers: Transfers) -> PairClasses:

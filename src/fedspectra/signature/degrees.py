@@ -1,11 +1,12 @@
 """Statistics of the degree sequence."""
 
 import math
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
+from fedspectra.arrays import Int64Array, UInt32Array
 from fedspectra.graph.version import Graph
 from fedspectra.kernels.compilation import compile_kernel, view_read_only
 from fedspectra.kernels.gather import gather_values
@@ -17,6 +18,15 @@ SPACED_ROW_COUNT = 1 << 19
 MIN_CAP = 3
 FLAT_NODE_COUNT = 16
 _CHUNK_SIZE = 1 << 19
+_NO_LIMIT = 2**32 - 1
+
+
+class _Degrees(NamedTuple):
+    """A node's degree is the sum of both directions, or 0 if that exceeds `limit`."""
+
+    outgoing: UInt32Array
+    incoming: UInt32Array
+    limit: int
 
 
 def compute_degree_laplacian(graph: Graph, includes_hubs: bool = False) -> float:
@@ -27,27 +37,28 @@ def compute_degree_laplacian(graph: Graph, includes_hubs: bool = False) -> float
     `MIN_ACCOUNT_COUNT`-th largest. Above `EXACT_ROW_COUNT` rows, d'Ld is estimated from evenly
     spaced rows; with hubs, only its much smaller term 2 sum of d[src] d[dst] is.
     """
-    degrees = np.empty(graph.node_count, np.uint32)
-    arguments = (graph.out_degree, graph.in_degree, degrees)
-    sums = run_in_parallel(_add_degrees, len(degrees), *arguments, chunk_size=_CHUNK_SIZE)
-    squares, cubes = map(float, np.sum([(0.0, 0.0), *sums], axis=0))
-    if not includes_hubs and len(degrees) >= MIN_ACCOUNT_COUNT:
-        is_hub = degrees > np.partition(degrees, -MIN_ACCOUNT_COUNT)[-MIN_ACCOUNT_COUNT]
-        squares -= float(np.square(degrees[is_hub], dtype=np.float64).sum())
-        degrees[is_hub] = 0
+    degrees = _Degrees(graph.out_degree, graph.in_degree, _NO_LIMIT)
+    chunks = run_in_parallel(_sum_degrees, graph.node_count, degrees, chunk_size=_CHUNK_SIZE)
+    squares, cubes = map(float, np.sum([(0.0, 0.0), *(each[:2] for each in chunks)], axis=0))
+    if not includes_hubs and graph.node_count >= MIN_ACCOUNT_COUNT:
+        largest = np.sort(np.concatenate([each[2] for each in chunks]))
+        degrees = degrees._replace(limit=int(largest[-MIN_ACCOUNT_COUNT]))
+        squares -= float(np.square(largest[largest > degrees.limit], dtype=np.float64).sum())
     if squares <= 0:
         return 0.0
     if graph.transfer_count <= EXACT_ROW_COUNT:
-        energy = 0.0
+        energy, totals = 0.0, _read_degrees(degrees, np.arange(graph.node_count, dtype=np.uint32))
         for chunk in graph.iter_transfers(columns=()):
-            arrays = (view_read_only(chunk.src), view_read_only(chunk.dst), degrees)
+            arrays = (view_read_only(chunk.src), view_read_only(chunk.dst), totals)
             energy += sum(run_in_parallel(_sum_energy, len(chunk), *arrays, chunk_size=_CHUNK_SIZE))
         return energy / squares
     rows = np.linspace(0, graph.snapshot_row_count - 1, SPACED_ROW_COUNT).astype(np.uint32)
     if graph.overlay is not None and len(removed := graph.overlay.removed_rows):
         rows = rows[removed.take(removed.searchsorted(rows), mode="clip") != rows]
     sample = graph.read_transfers(rows, ())
-    sent, received = _read_degrees(degrees, sample.src), _read_degrees(degrees, sample.dst)
+    sent, received = (
+        _read_degrees(degrees, each).astype(float) for each in (sample.src, sample.dst)
+    )
     if includes_hubs:
         return max(cubes - 2 * float(np.mean(sent * received)) * graph.transfer_count, 0) / squares
     energies = np.square(sent - received) * (sent * received > 0)
@@ -86,29 +97,24 @@ def _select_largest(degrees: NDArray[Any]) -> NDArray[Any]:
 
 
 @compile_kernel
-def _add_degrees(
-    start: int,
-    stop: int,
-    out_degrees: NDArray[np.uint32],
-    in_degrees: NDArray[np.uint32],
-    degrees: NDArray[np.uint32],
-) -> tuple[float, float]:
-    """Write the sums of both directions to `degrees`. Return their sums of squares and cubes."""
-    squares, cubes = 0.0, 0.0
+def _sum_degrees(start: int, stop: int, degrees: _Degrees) -> tuple[float, float, Int64Array]:
+    """Return the sums of squares and cubes, and the `MIN_ACCOUNT_COUNT` largest degrees."""
+    squares, cubes, largest = 0.0, 0.0, np.zeros(MIN_ACCOUNT_COUNT, np.int64)
     for node in range(np.uint64(start), np.uint64(stop)):
-        degrees[node] = out_degrees[node] + in_degrees[node]
-        squares += float(degrees[node]) ** 2
-        cubes += float(degrees[node]) ** 3
-    return squares, cubes
+        degree = np.int64(degrees.outgoing[node]) + np.int64(degrees.incoming[node])
+        squares += float(degree) ** 2
+        cubes += float(degree) ** 3
+        if degree > largest[0]:  # It stays in ascending order.
+            index = 1
+            while index < MIN_ACCOUNT_COUNT and largest[index] < degree:
+                largest[index - 1], index = largest[index], index + 1
+            largest[index - 1] = degree
+    return squares, cubes, largest
 
 
 @compile_kernel
 def _sum_energy(
-    start: int,
-    stop: int,
-    src: NDArray[np.uint32],
-    dst: NDArray[np.uint32],
-    degrees: NDArray[np.uint32],
+    start: int, stop: int, src: NDArray[np.uint32], dst: NDArray[np.uint32], degrees: UInt32Array
 ) -> float:
     energy = 0.0
     for row in range(np.uint64(start), np.uint64(stop)):
@@ -117,5 +123,6 @@ def _sum_energy(
     return energy
 
 
-def _read_degrees(degrees: NDArray[np.uint32], nodes: NDArray[np.uint32]) -> NDArray[np.float64]:
-    return gather_values(degrees, nodes).astype(np.float64)
+def _read_degrees(degrees: _Degrees, nodes: UInt32Array) -> UInt32Array:
+    totals = gather_values(degrees.outgoing, nodes) + gather_values(degrees.incoming, nodes)
+    return totals * (totals <= degrees.limit)

@@ -37,7 +37,7 @@ def check_final_scores(bank):
 
 def limit_memory(bank, monkeypatch, spare_bytes_per_node):
     graph = bank.graphs.current.graph
-    limit = graph.storage.byte_count + 110 * ACCOUNT_COUNT + spare_bytes_per_node * graph.node_count
+    limit = graph.storage.client_bytes + spare_bytes_per_node * graph.node_count
     monkeypatch.setattr(memory_limit, "read_memory_limit", lambda: limit)
 
 

@@ -147,7 +147,7 @@ def test_revoked_epoch_and_its_messages_end_at_once(bank, server, cause):
 
 def test_no_message_is_kept_without_spare_memory(bank, server, monkeypatch):
     graph = server.take_step().graph
-    limit = graph.storage.byte_count + 400 * graph.node_count
+    limit = graph.storage.client_bytes + 400 * graph.node_count
     monkeypatch.setattr(memory_limit, "read_memory_limit", lambda: limit)
 
     assert count_messages(Server(bank).complete_messages()) == 0

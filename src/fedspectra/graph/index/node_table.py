@@ -21,8 +21,9 @@ _FIRST_NODE_WORD = 10
 _COUNT_WORD = 15
 _WORD_COUNT = 16
 _TILE_SIZE = 2048
-_INITIAL_KEYS_PER_BUCKET = 2.4
+_INITIAL_KEYS_PER_BUCKET = 3.0
 _MAX_KEYS_PER_BUCKET = 3.8
+_MIN_GROWTH_FACTOR = 1.5
 
 
 class Lookup(NamedTuple):
@@ -98,7 +99,10 @@ class NodeTable:
     def reserve(self, node_count: int) -> None:
         """Grow the table, if necessary, so that it holds `node_count` nodes."""
         if node_count >= _MAX_KEYS_PER_BUCKET * len(self._buckets):
-            buckets = allocate_records(int(node_count / _INITIAL_KEYS_PER_BUCKET) + 1, _WORD_COUNT)
+            count = max(
+                node_count / _INITIAL_KEYS_PER_BUCKET, _MIN_GROWTH_FACTOR * len(self._buckets)
+            )
+            buckets = allocate_records(int(count) + 1, _WORD_COUNT)
             # Otherwise the one thread that inserts would take all the page faults.
             run_in_parallel(
                 lambda start, stop: buckets[start:stop].fill(0), len(buckets), chunk_size=1 << 16

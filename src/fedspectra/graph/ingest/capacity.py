@@ -10,7 +10,7 @@ from pathlib import Path
 
 from fedspectra.graph.ingest.builder import MAX_NODE_COUNT, MAX_TRANSFER_COUNT, check_limit
 from fedspectra.graph.ingest.changes import SourceChange, TableName, count_rows
-from fedspectra.graph.memory import check_memory
+from fedspectra.graph.memory import check_memory, estimate_client_bytes
 from fedspectra.kernels.threads import run_concurrently
 from fedspectra.protocol.errors import InputError, StorageError
 from fedspectra.tables import Part
@@ -24,7 +24,8 @@ _ACCOUNT_BYTES = 30
 """An account's id, label, node, node key and two index offsets."""
 _TRANSFER_BYTES = {"src": 8, "dst": 8, "amount": 4, "timestamp": 8, "transfer_id": 8}
 """By role. An endpoint has a node and an index entry."""
-_TRANSFER_BYTES |= {"end_to_end_id": 8, "src_bank": 2, "dst_bank": 2, "channel": 1}
+_ROUTING_BYTES = {"end_to_end_id": 8, "src_bank": 2, "dst_bank": 2, "channel": 1}
+"""The roles that need not stay in the page cache."""
 _MIN_CHECKED_ROW_COUNT = 1 << 20
 """A smaller ingest fails quickly enough by itself."""
 
@@ -39,7 +40,7 @@ def check_capacity(
     account_count, transfer_count = added_counts["accounts"], added_counts["transfers"]
     if account_count + transfer_count < _MIN_CHECKED_ROW_COUNT:
         return
-    byte_count = 0
+    byte_count = routing_bytes = 0
     if change["accounts"].added_files:
         part = max(change["accounts"].added_files, key=attrgetter("size"))
         check_limit(part.name, "accounts", account_count, MAX_NODE_COUNT)
@@ -53,9 +54,10 @@ def check_capacity(
         check_limit(part.name, "transfers", total_count, MAX_TRANSFER_COUNT)
         with suppress(InputError):
             roles = OpenPart(tables["transfers"], part).converter.roles
-            byte_count += transfer_count * sum(_TRANSFER_BYTES[role] for role in roles)
-    check_free_space(directory, byte_count, "the next snapshot")
-    check_memory(byte_count, account_count)
+            byte_count += transfer_count * sum(_TRANSFER_BYTES.get(role, 0) for role in roles)
+            routing_bytes = transfer_count * sum(_ROUTING_BYTES.get(role, 0) for role in roles)
+    check_free_space(directory, byte_count + routing_bytes, "the next snapshot")
+    check_memory(estimate_client_bytes(byte_count, account_count, account_count))
 
 
 def estimate_row_count(parts: Sequence[Part]) -> int:

@@ -23,6 +23,20 @@ class Labels(NamedTuple):
     unmatched: LabelRows = LabelRows(np.empty(0, np.uint64), np.empty(0, np.int16), np.empty(0))
 
 
+class CompactLabels(NamedTuple):
+    """`Labels` with the times of only the accounts whose class is positive, or NaN."""
+
+    classes: NDArray[np.int16]
+    positive_times: NDArray[np.float64]
+    unmatched: LabelRows
+
+
+def compact_labels(labels: Labels) -> CompactLabels:
+    rows = np.flatnonzero(labels.classes > 0)
+    times = np.full(len(rows), np.nan) if labels.times is None else labels.times[rows]
+    return CompactLabels(labels.classes, times, labels.unmatched)
+
+
 def select_latest_rows(keys: NDArray[np.uint64], times: NDArray[np.float64]) -> NDArray[np.int64]:
     """Return the row that applies for each of the distinct `keys`, in ascending order of those.
 

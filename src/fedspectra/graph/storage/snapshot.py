@@ -13,12 +13,20 @@ from fedspectra.graph.index.adjacency import Adjacency, Segment
 from fedspectra.graph.index.newest import compute_max_times
 from fedspectra.graph.index.node_table import MISSING, NodeTable
 from fedspectra.graph.index.row_index import RowIndex
+from fedspectra.graph.memory import estimate_client_bytes
 from fedspectra.graph.storage.account_ids import AccountIds
 from fedspectra.graph.storage.account_values import AccountValues, load_account_values
 from fedspectra.graph.storage.arrays import ArrayStorage
-from fedspectra.graph.storage.labels import LabelRows, Labels, apply_label_rows, select_latest_rows
+from fedspectra.graph.storage.labels import (
+    CompactLabels,
+    LabelRows,
+    Labels,
+    apply_label_rows,
+    compact_labels,
+    select_latest_rows,
+)
 from fedspectra.graph.storage.layout import IndexLayout, SnapshotLayout, iter_references
-from fedspectra.graph.transfers import Direction
+from fedspectra.graph.transfers import ROUTING_COLUMNS, Direction
 
 ENDPOINT_COLUMNS: dict[Direction, str] = {"outgoing": "src", "incoming": "dst"}
 
@@ -30,7 +38,7 @@ class NodeIndexes:
     node_table: NodeTable | None = None
     account_rows: AccountRows | None = None
     account_values: AccountValues | None = None
-    labels: Labels | None = None
+    labels: CompactLabels | None = None
 
 
 class LoadedSnapshot:
@@ -53,9 +61,18 @@ class LoadedSnapshot:
             for name, array in layout.transfers.columns.items()
         }
 
-    @property
-    def byte_count(self) -> int:
-        return sum(values.nbytes for values in self.arrays.values())
+    @cached_property
+    def client_bytes(self) -> int:
+        """The memory that a client of this snapshot needs, without its scorer.
+
+        Expired rows, `ROUTING_COLUMNS` and label times need not stay in the page cache: only
+        their end is read often, and the rest seldom and in order.
+        """
+        excluded = {*self.layout.transfers.columns.values(), self.layout.accounts.label_times}
+        arrays = [values for array, values in self.arrays.items() if array not in excluded]
+        arrays += [values for name, values in self.columns.items() if name not in ROUTING_COLUMNS]
+        cached_bytes = sum(values.nbytes for values in arrays)
+        return estimate_client_bytes(cached_bytes, len(self.node_keys), len(self.account_nodes))
 
     def inherit_indexes(self, earlier: "LoadedSnapshot") -> None:
         """Extend the indexes of `earlier`, unless the nodes were renumbered or another has done so.
@@ -120,12 +137,12 @@ class LoadedSnapshot:
         return self.indexes.node_table
 
     @property
-    def labels(self) -> Labels:
+    def labels(self) -> CompactLabels:
         if self.indexes.labels is None:
-            self.indexes.labels = self._compute_labels()
+            self.indexes.labels = compact_labels(self.compute_labels())
         return self.indexes.labels
 
-    def _compute_labels(self) -> Labels:
+    def compute_labels(self) -> Labels:
         (_, classes, times), table = self.account_values, self.layout.labels
         if times is None and table and table.label_times:
             times = np.full(len(classes), np.nan)
