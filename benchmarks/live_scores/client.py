@@ -26,7 +26,7 @@ _STAGES = {
     "epoch_check": "learning.epoch.Epoch.is_valid_for",
     "message_reset": "client.scoring.incremental.IncrementalScorer.advance_graph",
     "part_inference": "client.scoring.publisher.ScorePublisher._publish_pending_nodes",
-    "epoch_preparation": "client.scoring.incremental.IncrementalScorer.prepare_epoch",
+    "epoch_preparation": "client.scoring.incremental.IncrementalScorer.prepare_pass",
     "pass_selection": "client.scoring.publisher.list_shard_batches",
     "pass_inference": "client.scoring.incremental.IncrementalScorer.score_batches",
     "score_file": "client.scoring.directory.ScoreDirectory.publish_scores",

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from fedspectra.graph.build import build_graph
 from fedspectra.graph.transfers import Overlay
-from fedspectra.learning import register_architecture
+from fedspectra.learning import create_initial_parameters, layerwise, register_architecture
 from fedspectra.learning.fused import create_weights
 from fedspectra.learning.inference import Predictor, estimate_calibration
 from fedspectra.learning.inputs.sampling import (
@@ -15,6 +15,7 @@ from fedspectra.learning.inputs.sampling import (
     estimate_transfer_scale,
     sample_nodes,
 )
+from fedspectra.learning.layerwise import compute_network_logits
 from fedspectra.learning.messages import MessageTable
 from fedspectra.learning.network import DefaultNetwork
 from tests.support.learning.small_banks import MODEL, create_frames, train_federated
@@ -54,6 +55,23 @@ def test_kernels_give_the_scores_of_pytorch(class_count, columns):
         np.testing.assert_allclose(
             MessageTable(reference).predict_probabilities(rows), expected, 1e-5
         )
+
+
+@pytest.mark.parametrize("architecture", ["default", "unfused"])
+def test_networks_that_share_their_inputs_have_the_logits_of_each_alone(architecture, monkeypatch):
+    register_architecture("unfused", UnfusedNetwork)
+    monkeypatch.setattr(layerwise, "_INPUT_BLOCK_SIZE", 100)
+    graph = build_graph(*create_frames_with_hubs(["amount", "timestamp"]))
+    model, rows = replace(MODEL, architecture=architecture), np.arange(599, 0, -9)
+    predictors = [
+        Predictor(graph, create_initial_parameters(model, seed), model) for seed in (0, 1)
+    ]
+    networks, nodes = [each.network for each in predictors], graph.account_nodes[rows]
+
+    logits = compute_network_logits(networks, predictors[0].builder, nodes, None)
+
+    np.testing.assert_array_equal(logits, [each.compute_logits(rows) for each in predictors])
+    assert (logits[0] != logits[1]).all()
 
 
 def test_addition_is_sampled_as_the_last_row_of_the_graph():

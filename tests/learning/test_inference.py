@@ -70,7 +70,9 @@ def test_inference_computes_the_function_that_is_trained(
     )
     parameters = create_initial_parameters(model, seed=0)
     predictor, rows = Predictor(graph, parameters, model), np.arange(600)
-    logits = compute_network_logits(predictor.network, predictor.builder, graph.account_nodes, None)
+    (logits,) = compute_network_logits(
+        [predictor.network], predictor.builder, graph.account_nodes, None
+    )
     expected = apply_network(predictor.network, sample_subgraph(predictor.builder, rows, 1))
     np.testing.assert_allclose(logits, expected.detach(), atol=0.01)
 

@@ -10,15 +10,14 @@ import torch
 
 from fedspectra.arrays import Float32Array
 from fedspectra.graph.version import Graph
-from fedspectra.kernels.threads import run_in_parallel
 from fedspectra.learning.epoch import Epoch
 from fedspectra.learning.examples import Examples
-from fedspectra.learning.inputs.subgraphs import Subgraph, apply_network, sample_subgraph
+from fedspectra.learning.inputs.subgraphs import apply_network
+from fedspectra.learning.layerwise import compute_network_logits
 from fedspectra.learning.model import instantiate_model
 from fedspectra.learning.training_set import TrainingSet
 
 _SAMPLE_SIZE = 1 << 15
-_CHUNK_SIZE = 1 << 11
 # journal/version-gate.md has the tuning of the following.
 _ALERT_THRESHOLDS = (0.5, 0.1)
 """The lower one applies at a bank whose fraud is so rare that few scores reach the higher."""
@@ -62,28 +61,22 @@ def _assess_model(
 ) -> list[Assessment]:
     """Return the assessments of `epochs`, which have one model and so share their inputs."""
     model = epochs[0].model
-    networks = [instantiate_model(model, each.parameters).network for each in epochs]
-    hop_count = networks[0].hop_count
-    training_set = TrainingSet(graph, model, hop_count, examples)
-
-    @torch.inference_mode()
-    def compute_logits(subgraph: Subgraph) -> torch.Tensor:
-        biases = torch.from_numpy(np.stack([each.calibration.bias for each in epochs]))
-        return torch.stack([apply_network(each, subgraph) for each in networks]) + biases[:, None]
-
-    def score_chunk(start: int, stop: int) -> Float32Array:
-        subgraph = sample_subgraph(training_set.builder, rows[start:stop], hop_count)
-        return compute_logits(subgraph).softmax(2)[:, :, 1:].sum(2).numpy()
-
+    distinct = [*dict.fromkeys(epochs)]
+    networks = [instantiate_model(model, each.parameters).network for each in distinct]
+    biases = torch.from_numpy(np.stack([each.calibration.bias for each in distinct]))[:, None]
+    training_set = TrainingSet(graph, model, networks[0].hop_count, examples)
     rows = np.linspace(
         0, graph.account_count - 1, min(graph.account_count, _SAMPLE_SIZE), dtype=int
     )
-    scores = np.hstack(run_in_parallel(score_chunk, len(rows), chunk_size=_CHUNK_SIZE))
+    logits = compute_network_logits(networks, training_set.builder, graph.account_nodes[rows], None)
+    scores = (torch.from_numpy(logits) + biases).softmax(2)[:, :, 1:].sum(2).numpy()
     batch = training_set.draw_validation_batch()
-    losses = np.zeros((len(epochs), 0), np.float32)
+    losses = np.zeros((len(distinct), 0), np.float32)
     if batch.labels.any() and not batch.labels.all():
-        losses = np.stack([batch.compute_losses(each) for each in compute_logits(batch.subgraph)])
-    return [*map(Assessment, scores, losses)]
+        with torch.inference_mode():
+            held_out = torch.stack([apply_network(each, batch.subgraph) for each in networks])
+            losses = np.stack([batch.compute_losses(each) for each in held_out + biases])
+    return [Assessment(scores[index], losses[index]) for index in map(distinct.index, epochs)]
 
 
 class Verdict(NamedTuple):

@@ -52,7 +52,7 @@ class Backtest:
     def compute_log_odds(self, parameters: Tensors, directory: Path | None) -> Float32Array:
         """Return each tested account's log-odds of fraud. Temporary files go to `directory`."""
         module = instantiate_model(self._model, parameters)
-        logits = compute_network_logits(module.network, self._builder, self._nodes, directory)
+        logits = compute_network_logits([module.network], self._builder, self._nodes, directory)[0]
         logits += module.compute_offsets(torch.from_numpy(self._class_counts)).detach().numpy()
         return np.asarray(np.logaddexp.reduce(logits[:, 1:], axis=1) - logits[:, 0])
 

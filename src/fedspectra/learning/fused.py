@@ -14,16 +14,18 @@ from fedspectra.kernels.simd import Vector, multiply_add
 from fedspectra.learning.inputs.label_evidence import (
     PADDING_SIZE,
     SET_COUNT,
+    LabelSets,
     write_edge_inputs,
 )
 from fedspectra.learning.inputs.node_inputs import NodeTables, write_node_inputs
 from fedspectra.learning.inputs.sampling import TransferSample, merge_partners, slice_sample
 from fedspectra.learning.network import EDGE_INPUT_GAIN, DefaultNetwork, Network
-from fedspectra.learning.states import decode_states, encode_states
+from fedspectra.learning.states import compute_scale, quantize_values
 
 MESSAGE_SIZE, _HIDDEN_SIZE = 32, 64
 _STATE_SIZE = MESSAGE_SIZE + _HIDDEN_SIZE
-STATE_WORD_COUNT = 1 + _STATE_SIZE // 4
+STATE_WORD_COUNT = 1 + _HIDDEN_SIZE // 4
+"""A record of `states.py` without the message columns, which an account does not read of itself."""
 _BLOCK_SIZE = 48
 _load_message, _broadcast_message, _ = simd.define_vectors(MESSAGE_SIZE)
 _load_hidden, _, _ = simd.define_vectors(_HIDDEN_SIZE)
@@ -91,23 +93,45 @@ def encode_nodes(
     size, tag_count = min(_BLOCK_SIZE, len(nodes)), SET_COUNT * len(weights.classifier)
     inputs = np.empty((size, len(weights.encoder) - 1), np.float32)
     label_sets = np.empty((size, tag_count), np.uint32)
-    values, no_tags = np.empty((size, _STATE_SIZE), np.float32), np.empty((0, 0), np.uint32)
-    records = np.zeros((size, messages.shape[1]), np.uint32)
     for start in range(0, len(nodes), _BLOCK_SIZE):
         stop = min(start + _BLOCK_SIZE, len(nodes))
         count, block = stop - start, slice_sample(sample, start, stop)
         write_node_inputs(0, count, tables, nodes[start:stop], block, inputs, label_sets)
+        encode_inputs(
+            weights, inputs[:count], label_sets, messages, indices[start:stop], states[start:stop]
+        )
+
+
+@compile_kernel
+def encode_inputs(
+    weights: Weights,
+    inputs: Float32Array,
+    label_sets: LabelSets,
+    messages: UInt32Array,
+    indices: UInt32Array,
+    states: UInt32Array,
+) -> None:
+    """Do what `encode_nodes` does for the nodes that have `inputs` and `label_sets`."""
+    values = np.empty((min(_BLOCK_SIZE, len(inputs)), _STATE_SIZE), np.float32)
+    message_scales, message_codes = messages.view(np.float32), messages.view(np.int8)
+    state_scales, state_codes = states.view(np.float32), states.view(np.int8)
+    tag_count = label_sets.shape[1]
+    for start in range(0, len(inputs), _BLOCK_SIZE):
+        stop = min(start + _BLOCK_SIZE, len(inputs))
         for index in indices[start:stop]:
             prefetch(messages, index)
-        _apply_hidden_layer(inputs[:count], weights.encoder, values)
-        _project_states(values[:count], weights.projection)
-        encode_states(values, MESSAGE_SIZE, label_sets, records[:count])
-        encode_states(values, _STATE_SIZE, no_tags, states[start:stop])
-        for row in range(count):
-            for column in range(0, records.shape[1], simd.LANE_COUNT):
-                width = records.shape[1] - column
-                words = simd.load(records, (row, column), width)
-                simd.store(messages, (indices[start + row], column), words, width)
+        _apply_hidden_layer(inputs[start:stop], weights.encoder, values)
+        _project_states(values[: stop - start], weights.projection)
+        for row in range(start, stop):
+            index, message = indices[row], _load_message(values, (row - start, 0))
+            for column in range(tag_count):
+                messages[index, column] = label_sets[row, column]
+            message_scales[index, tag_count] = scale = compute_scale(simd.absolute(message))
+            simd.store(message_codes, (index, 4 * tag_count + 4), quantize_values(message, scale))
+            if len(states):
+                hidden = _load_hidden(values, (row - start, MESSAGE_SIZE))
+                state_scales[row, 0] = scale = simd.maximum(scale, compute_scale(hidden))
+                simd.store(state_codes, (row, 4), quantize_values(hidden, scale))
 
 
 @compile_kernel
@@ -124,6 +148,7 @@ def score_nodes(
     size, classifier = min(_BLOCK_SIZE, len(nodes)), weights.classifier
     combined = np.empty((size, len(weights.update) - 1), np.float32)
     values = np.empty((size, _STATE_SIZE), np.float32)
+    scales, codes = states.view(np.float32), states.view(np.int8)
     for start in range(0, len(nodes), _BLOCK_SIZE):
         stop = min(start + _BLOCK_SIZE, len(nodes))
         block = slice_sample(sample, start, stop)
@@ -136,10 +161,8 @@ def score_nodes(
             nodes[start:stop], tables.node_keys, block, edges, messages, partners, inputs
         )
         _pool_messages(weights, edges.offsets, partners, inputs, messages, combined)
-        rows = np.arange(start, stop).astype(np.uint32)
-        decode_states(states, rows, _STATE_SIZE, 0, values)
-        for row in range(stop - start):
-            simd.store(combined, (row, 0), _load_hidden(values, (row, MESSAGE_SIZE)))
+        for row in range(start, stop):
+            simd.store(combined, (row - start, 0), _load_hidden(codes, (row, 4)) * scales[row, 0])
         _apply_hidden_layer(combined[: stop - start], weights.update, values)
         for row in range(stop - start):
             hidden = _load_hidden(values, (row, MESSAGE_SIZE))

@@ -124,9 +124,9 @@ class Predictor:
         """Return the [row, class] logits of the account `rows`, without the bias."""
         graph = self.builder.graph
         try:
-            logits = compute_network_logits(
-                self.network, self.builder, graph.account_nodes[rows], self._directory
-            )
+            logits: Float32Array = compute_network_logits(
+                [self.network], self.builder, graph.account_nodes[rows], self._directory
+            )[0]
         except OSError as error:
             raise StorageError(
                 f"{self._directory or gettempdir()}: cannot use the temporary files of inference "

@@ -4,7 +4,7 @@ Each node's state is computed once per hop and kept at one byte per value. An ac
 not depend on which other accounts are computed with it.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import ExitStack
 from functools import partial
 from pathlib import Path
@@ -22,7 +22,7 @@ from fedspectra.kernels.threads import run_in_parallel
 from fedspectra.learning import fused
 from fedspectra.learning.hop_states import HopStates
 from fedspectra.learning.inputs.builder import InputBuilder
-from fedspectra.learning.inputs.sampling import merge_partners
+from fedspectra.learning.inputs.sampling import merge_partners, slice_sample
 from fedspectra.learning.inputs.selection import FANOUT
 from fedspectra.learning.network import Network
 from fedspectra.protocol.errors import ConfigurationError
@@ -30,26 +30,41 @@ from fedspectra.protocol.errors import ConfigurationError
 _CHUNK_VALUE_COUNT = 12_000_000
 """Bounds the inputs of a chunk. Smaller chunks lose more to handing over the GIL."""
 _MIN_CHUNK_COUNT, _MIN_CHUNK_SIZE = 16, 512
+_INPUT_BLOCK_SIZE = 1024
+"""Nodes whose inputs stay in the CPU cache while several networks read them."""
 _MIN_WHOLE_GRAPH_SHARE = 0.2
 """This share of a graph's nodes has most of the others as partners."""
 
 
 def compute_network_logits(
-    network: Network, builder: InputBuilder, nodes: UInt32Array, directory: Path | None
+    networks: Sequence[Network], builder: InputBuilder, nodes: UInt32Array, directory: Path | None
 ) -> Float32Array:
-    """Return the [node, class] logits of `network` for `nodes`.
+    """Return the [network, node, class] logits of `networks`, which have one model, for `nodes`.
 
     Under a network without fused kernels, the states of millions of `nodes` go to an unnamed file
     in `directory`, by default the system's temporary directory.
     """
     node_sets = [NodeSet.from_arrays([nodes], builder.graph.node_count)]
-    for _ in range(network.hop_count):
+    for _ in range(networks[0].hop_count):
         node_sets.insert(0, add_partners(builder, node_sets[0]))
     accounts = node_sets[-1]
-    logits = np.empty((len(accounts), builder.shape.class_count), np.float32)
-    if weights := fused.create_weights(network):
+    logits = np.empty((len(networks), len(accounts), builder.shape.class_count), np.float32)
+    if weights := [*filter(None, map(fused.create_weights, networks))]:
         _write_fused_logits(weights, builder, node_sets[0], accounts, logits)
-        return logits.take(accounts.find_indices(nodes), axis=0)
+    else:
+        for network, output in zip(networks, logits, strict=True):
+            _write_unfused_logits(network, builder, node_sets, directory, output)
+    return logits.take(accounts.find_indices(nodes), axis=1)
+
+
+def _write_unfused_logits(
+    network: Network,
+    builder: InputBuilder,
+    node_sets: list[NodeSet],
+    directory: Path | None,
+    logits: Float32Array,
+) -> None:
+    """Write the `logits` of the last of `node_sets`. Each set has the partners of the next."""
     with ExitStack() as files:
         create_states = partial(HopStates, network.source_size, files, directory)
         states = create_states(*node_sets[:2])
@@ -61,8 +76,7 @@ def compute_network_logits(
             _visit_nodes("Propagating states", visit, builder, states.sources)
             states.load_sources()
         visit = partial(_write_logits, network, builder, states, logits)
-        _visit_nodes("Scoring accounts", visit, builder, accounts)
-    return logits.take(accounts.find_indices(nodes), axis=0)
+        _visit_nodes("Scoring accounts", visit, builder, node_sets[-1])
 
 
 def add_partners(builder: InputBuilder, targets: NodeSet) -> NodeSet:
@@ -90,30 +104,40 @@ def _add_partner_table(builder: InputBuilder, sources: NodeSet) -> InputBuilder:
 
 
 def _write_fused_logits(
-    weights: fused.Weights,
+    weights: list[fused.Weights],
     builder: InputBuilder,
     sources: NodeSet,
     accounts: NodeSet,
     logits: Float32Array,
 ) -> None:
-    """Write the `logits` of `accounts`. Each is encoded twice, so that no state is stored."""
+    """Write the `logits` of `accounts` under each of `weights`, which share all inputs.
+
+    An account is encoded twice, so that no state is stored.
+    """
     builder = _add_partner_table(builder, sources)
-    tables, word_count = builder.tables, fused.get_message_word_count(weights)
-    messages = allocate_records(len(sources), word_count)
+    tables, word_count = builder.tables, fused.get_message_word_count(weights[0])
+    message_tables = [allocate_records(len(sources), word_count) for _ in weights]
 
     def write_messages(start: int, nodes: UInt32Array) -> None:
         indices = np.arange(start, start + len(nodes), dtype=np.uint32)
         sample = builder.sample_stored_transfers(nodes)
-        fused.encode_nodes(tables, weights, nodes, sample, messages, indices, messages[:0])
+        for first in range(0, len(nodes), _INPUT_BLOCK_SIZE):
+            block = slice(first, last := first + _INPUT_BLOCK_SIZE)
+            inputs = builder.build_sampled_inputs(nodes[block], slice_sample(sample, first, last))
+            for each, messages in zip(weights, message_tables, strict=True):
+                fused.encode_inputs(each, *inputs, messages, indices[block], messages[:0])
 
     def write_logits(start: int, nodes: UInt32Array) -> None:
         sample, indices = builder.sample_stored_transfers(nodes), np.zeros(len(nodes), np.uint32)
         states = np.empty((len(nodes), fused.STATE_WORD_COUNT), np.uint32)
-        fused.encode_nodes(tables, weights, nodes, sample, messages[:1].copy(), indices, states)
         # `score_nodes` reads the sources as the nodes of a smaller graph.
-        sample = sample._replace(partners=sources.find_indices(sample.partners))
-        targets = sources.find_indices(nodes)
-        fused.score_nodes(source_tables, weights, targets, sample, messages, states, logits[start:])
+        local = (
+            sources.find_indices(nodes),
+            sample._replace(partners=sources.find_indices(sample.partners)),
+        )
+        for each, messages, output in zip(weights, message_tables, logits, strict=True):
+            fused.encode_nodes(tables, each, nodes, sample, messages[:1].copy(), indices, states)
+            fused.score_nodes(source_tables, each, *local, messages, states, output[start:])
 
     source_tables = tables
     if len(sources) < len(tables.node_keys):

@@ -10,7 +10,7 @@ import torch
 from fedspectra.arrays import Float32Array, UInt32Array
 from fedspectra.graph.index.node_set import list_distinct_nodes
 from fedspectra.kernels.compilation import compile_kernel
-from fedspectra.kernels.gather import allocate_records, gather_values
+from fedspectra.kernels.gather import allocate_records
 from fedspectra.kernels.memory import PREFETCH_DISTANCE, prefetch
 from fedspectra.kernels.threads import is_parallel, run_in_parallel
 from fedspectra.learning.fused import STATE_WORD_COUNT, create_weights, encode_nodes, score_nodes
@@ -24,7 +24,7 @@ from fedspectra.learning.states import allocate_state_records, compress_states, 
 
 BATCH_SIZE = 4096
 """The accounts that one thread scores in about 20 ms, if their partners have messages."""
-_FILLED_BATCH_COUNT = 512
+_STEP_CHUNK_COUNT = 512
 _SPARE_NODE_SHARE = 1 / 8
 """Room for new nodes. It takes no memory until they arrive."""
 _MAX_REFRESHED_NODE_COUNT = 1 << 15
@@ -42,7 +42,7 @@ class KeptMessages(NamedTuple):
 NO_MESSAGES = KeptMessages(np.empty((0, 0), np.uint32), np.empty(0, np.uint32))
 
 
-class _Targets(NamedTuple):
+class Targets(NamedTuple):
     """Encoded nodes that await their partners' messages."""
 
     nodes: UInt32Array
@@ -81,13 +81,7 @@ class MessageTable:
         """Of each node's message, or 0 if it has none. The last row receives unused messages."""
         capacity = get_capacity(word_count + 1 + PARTNER_WORD_COUNT)
         self._partner_records = allocate_records(capacity, PARTNER_WORD_COUNT)
-        self._described_count = self._filled_count = self._scored_count = (
-            self._completed_revision
-        ) = 0
-        self._states = np.empty((0, STATE_WORD_COUNT), np.uint32)
-        """Of each node that has a message, from `keep_states` until the end of `fill_scores`."""
-        self._probabilities = np.empty((0, builder.shape.class_count), np.float32)
-        """Of each node, from `fill_scores`. They are 0 if it has none, or has changed since."""
+        self._described_count = 0
         while not is_deferred and not self.has_partner_records:
             self.fill_partner_records(lambda: False)
 
@@ -100,35 +94,17 @@ class MessageTable:
     def keeps_messages(self) -> bool:
         return len(self._messages) > 0
 
-    @property
-    def keeps_states(self) -> bool:
-        """Whether `fill_scores` has work to do."""
-        return len(self._states) > 0
-
-    def keep_states(self) -> None:
-        """Prepare a new table for `fill_scores`, if that fits beside the table before it."""
-        class_count = self._probabilities.shape[1]
-        if self._weights and self.has_room_for_successor(2, STATE_WORD_COUNT + class_count):
-            self._states = np.empty((len(self._messages), STATE_WORD_COUNT), np.uint32)
-            self._probabilities = np.zeros((len(self._messages), class_count), np.float32)
-
-    def free_states(self) -> None:
-        self._states = self._states[:0].copy()
-
-    def has_room_for_successor(self, partner_table_count: int = 1, word_count: int = 0) -> bool:
-        """Return whether two tables fit, if `partner_table_count` of them have partner records.
-
-        `word_count` further words per node must fit too.
-        """
-        word_count += 2 * (self._messages.shape[1] + 1) + partner_table_count * PARTNER_WORD_COUNT
+    def has_room_for_successor(self, byte_count: int = 0) -> bool:
+        """Return whether two tables, the partner records of one and `byte_count` more bytes fit."""
+        word_count = 2 * (self._messages.shape[1] + 1) + PARTNER_WORD_COUNT
         graph = self._builder.graph
         return self.keeps_messages and graph.has_spare_memory(
-            _WORD_SIZE * word_count * graph.node_count
+            _WORD_SIZE * word_count * graph.node_count + byte_count
         )
 
     def make_room_for_successor(self) -> None:
         """Free the partner records if another table needs their memory. That slows encoding."""
-        if not self.has_room_for_successor(partner_table_count=2):
+        if not self.has_room_for_successor(self._partner_records.nbytes):
             self.free_partner_records()
 
     def free_partner_records(self) -> None:
@@ -143,7 +119,7 @@ class MessageTable:
         """Store the messages of those `nodes` that have none of `min_revision` or later."""
 
         def encode_chunk(start: int, stop: int) -> None:
-            self._encode_nodes(nodes[start:stop], min_revision, are_targets=False)
+            self.encode_nodes(nodes[start:stop], min_revision, are_targets=False)
 
         run_in_parallel(encode_chunk, len(nodes), chunk_size=self._get_chunk_size(len(nodes)))
 
@@ -159,7 +135,6 @@ class MessageTable:
         self.revision += 1
         if self.keeps_messages:
             self._revisions[changed_nodes] = 0
-            self._probabilities[changed_nodes[: len(self._probabilities)]] = 0
             self._describe_nodes(changed_nodes)
         return True
 
@@ -177,55 +152,17 @@ class MessageTable:
             describe_partners(tables, np.arange(start, stop, dtype=np.uint32), records[start:stop])
 
         node_count = self._builder.graph.node_count
-        self._described_count = _visit_nodes(
+        self._described_count = visit_nodes(
             describe_chunk, self._described_count, node_count, is_interrupted, 8 * BATCH_SIZE
         )
         if self._described_count == node_count:
             self._described_count = len(records)  # `advance_graph` describes later nodes.
             self._builder = self._builder.with_partner_table(records)
 
-    def fill_messages(self, is_interrupted: Callable[[], bool]) -> bool:
-        """Encode the next nodes that have no message, and return whether none remains.
-
-        It visits the nodes in ascending order, which reads the index and the features sequentially.
-        """
-
-        def encode_chunk(start: int, stop: int) -> None:
-            self._encode_nodes(self._list_nodes_without_message(start, stop), 1, are_targets=False)
-
-        node_count = self._builder.graph.node_count
-        self._filled_count = _visit_nodes(
-            encode_chunk, self._filled_count, node_count, is_interrupted, BATCH_SIZE
-        )
-        return self._filled_count == node_count
-
-    def fill_scores(self, is_interrupted: Callable[[], bool]) -> None:
-        """Score the next accounts in ascending order from their states. The last step frees those.
-
-        A pass in any other order would encode each account again, and read the index at random.
-        """
-        graph = self._builder.graph
-        if self._completed_revision != self.revision:
-            self.encode_messages(self._list_nodes_without_message(0, graph.node_count))
-            self._completed_revision = self.revision
-
-        def score_chunk(start: int, stop: int) -> None:
-            nodes = (start + np.flatnonzero(graph.account_rows[start:stop] >= 0)).astype(np.uint32)
-            sample = self._builder.sample_stored_transfers(nodes)
-            logits = self._compute_logits(
-                _Targets(nodes, sample, gather_values(self._states, nodes))
-            )
-            rows = graph.account_rows[nodes].astype(np.int64)
-            self._probabilities[nodes] = self.predictor.convert_logits(logits, rows)
-
-        self._scored_count = _visit_nodes(
-            score_chunk, self._scored_count, graph.node_count, is_interrupted, BATCH_SIZE
-        )
-        if self._scored_count == graph.node_count:
-            self.free_states()
-
-    def _list_nodes_without_message(self, start: int, stop: int) -> UInt32Array:
-        return (start + np.flatnonzero(self._revisions[start:stop] == 0)).astype(np.uint32)
+    def list_outdated_nodes(self, start: int, stop: int, min_revision: int) -> UInt32Array:
+        """Return the nodes of `start:stop` that have no message of `min_revision` or later."""
+        is_outdated = self._revisions[start:stop] < min_revision
+        return (start + np.flatnonzero(is_outdated)).astype(np.uint32)
 
     def predict_probabilities(self, rows: AccountRows, min_revision: int = 0) -> Float32Array:
         """Return the [row, class] probabilities of the distinct account `rows`.
@@ -233,21 +170,13 @@ class MessageTable:
         The accounts themselves are always encoded from the present graph, and so is a partner whose
         message is from before `min_revision`. With `revision`, the result is that of `predictor`.
         By default it is too if that takes little work. Otherwise a partner's message may lack the
-        changes of that partner's own partners. With 1, a result of `fill_scores` is used again.
+        changes of that partner's own partners.
         """
         if not self.keeps_messages or len(rows) == 0:
             return self.predictor.predict_probabilities(rows)
-        if min_revision != 1 or len(self._probabilities) == 0:
-            return self._compute_probabilities(rows, min_revision)
-        probabilities = gather_values(self._probabilities, self._builder.graph.account_nodes[rows])
-        if len(missing := np.flatnonzero(~probabilities.any(axis=1))):
-            probabilities[missing] = self._compute_probabilities(rows[missing], min_revision)
-        return probabilities
-
-    def _compute_probabilities(self, rows: AccountRows, min_revision: int) -> Float32Array:
         nodes, required = self._builder.graph.account_nodes[rows], min_revision or self.revision
         chunks = run_in_parallel(
-            lambda start, stop: self._encode_nodes(nodes[start:stop], required, are_targets=True),
+            lambda start, stop: self.encode_nodes(nodes[start:stop], required, are_targets=True),
             len(nodes),
             chunk_size=self._get_chunk_size(len(nodes)),
         )
@@ -256,7 +185,7 @@ class MessageTable:
             outdated = outdated[self._revisions[outdated] == 0]
         self.encode_messages(outdated, required)
         logits = run_in_parallel(
-            lambda index, _: self._compute_logits(chunks[index]), len(chunks), chunk_size=1
+            lambda index, _: self.compute_logits(chunks[index]), len(chunks), chunk_size=1
         )
         return self.predictor.convert_logits(np.concatenate(logits), rows)
 
@@ -278,7 +207,7 @@ class MessageTable:
         if self.has_partner_records:
             self._builder = self._builder.with_partner_table(self._partner_records)
 
-    def _find_outdated_partners(self, chunks: list[_Targets], min_revision: int) -> UInt32Array:
+    def _find_outdated_partners(self, chunks: list[Targets], min_revision: int) -> UInt32Array:
         def filter_partners(index: int, _: int) -> UInt32Array:
             return _select_outdated(chunks[index].sample.partners, self._revisions, min_revision)
 
@@ -288,14 +217,12 @@ class MessageTable:
         return list_distinct_nodes(outdated, len(self._revisions))
 
     @torch.inference_mode()
-    def _encode_nodes(
-        self, nodes: UInt32Array, min_revision: int, *, are_targets: bool
-    ) -> _Targets:
+    def encode_nodes(self, nodes: UInt32Array, min_revision: int, *, are_targets: bool) -> Targets:
         """Store the messages of those `nodes` that have none of `min_revision` or later.
 
         Another thread may be reading the others. The result has state records if `are_targets`.
         """
-        builder, count = self._builder, len(nodes) * (are_targets or self.keeps_states)
+        builder, count = self._builder, len(nodes) * are_targets
         sample, spare_index = builder.sample_stored_transfers(nodes), len(self._revisions) - 1
         indices = np.where(self._revisions.take(nodes) < min_revision, nodes, spare_index)
         if self._weights:
@@ -303,18 +230,17 @@ class MessageTable:
             encode_nodes(
                 builder.tables, self._weights, nodes, sample, self._messages, indices, records
             )
-            if self.keeps_states:
-                _scatter_records(records, indices, self._states)
         else:
             inputs, label_sets = builder.build_sampled_inputs(nodes, sample)
             states = self.predictor.network.encode(torch.from_numpy(inputs)).contiguous().numpy()
             self._messages[indices] = compress_states(states, self._source_size, label_sets)
             records = compress_states(states[:count], self._state_size)
         self._revisions[indices] = self.revision
-        return _Targets(nodes, sample, records)
+        return Targets(nodes, sample, records)
 
     @torch.inference_mode()
-    def _compute_logits(self, targets: _Targets) -> Float32Array:
+    def compute_logits(self, targets: Targets) -> Float32Array:
+        """Return the network's logits of `targets`, all of whose partners have messages."""
         (nodes, sample, records), network = targets, self.predictor.network
         if self._weights:
             tables, shape = self._builder.tables, (len(nodes), self._builder.shape.class_count)
@@ -329,7 +255,7 @@ class MessageTable:
         return network.classify(network.propagate(0, sources, states, block)).numpy()
 
 
-def _visit_nodes(
+def visit_nodes(
     visit: Callable[[int, int], None],
     first: int,
     node_count: int,
@@ -347,17 +273,9 @@ def _visit_nodes(
         visit(first + start, first + stop)
         return None
 
-    count = min(node_count - first, _FILLED_BATCH_COUNT * chunk_size)
+    count = min(node_count - first, _STEP_CHUNK_COUNT * chunk_size)
     skipped = run_in_parallel(visit_chunk, count, chunk_size=chunk_size)
     return first + min(filter(None, skipped), default=count)
-
-
-@compile_kernel
-def _scatter_records(records: UInt32Array, indices: UInt32Array, table: UInt32Array) -> None:
-    """Write `table[indices] = records`, whose page faults would otherwise hold the GIL."""
-    for row, index in enumerate(indices):
-        for word in range(records.shape[1]):
-            table[index, word] = records[row, word]
 
 
 @compile_kernel

@@ -8,7 +8,8 @@ import pytest
 
 from fedspectra.client.scoring import incremental
 from fedspectra.client.scoring.epochs import EpochStore
-from fedspectra.learning import messages
+from fedspectra.learning import ascending_pass, messages
+from fedspectra.learning.inputs import builder
 from fedspectra.system import memory_limit
 from tests.support.client.scoring.published import has_scores, read_latest_scores
 from tests.support.client.scoring.publisher import ACCOUNT_COUNT
@@ -18,7 +19,8 @@ from tests.support.client.scoring.publisher import ACCOUNT_COUNT
 def prepare_small_graphs(monkeypatch):
     monkeypatch.setattr(incremental, "_MIN_PREPARED_NODE_COUNT", 0)
     monkeypatch.setattr(messages, "BATCH_SIZE", 50)
-    monkeypatch.setattr(messages, "_FILLED_BATCH_COUNT", 3)
+    monkeypatch.setattr(ascending_pass, "_CHUNK_SIZE", 50)
+    monkeypatch.setattr(messages, "_STEP_CHUNK_COUNT", 3)
 
 
 def change_version(bank):
@@ -41,7 +43,7 @@ def limit_memory(bank, monkeypatch, spare_bytes_per_node):
     monkeypatch.setattr(memory_limit, "read_memory_limit", lambda: limit)
 
 
-@pytest.mark.parametrize("spare_bytes_per_node", [230, 1000])
+@pytest.mark.parametrize("spare_bytes_per_node", [230, 400, 2000])
 def test_each_part_has_the_exact_scores_of_its_version_throughout_the_change(
     bank, monkeypatch, spare_bytes_per_node
 ):
@@ -61,26 +63,36 @@ def test_each_part_has_the_exact_scores_of_its_version_throughout_the_change(
     check_final_scores(bank)
 
 
-@pytest.mark.parametrize(("spare_bytes_per_node", "expected_counts"), [(300, {0}), (1000, set())])
-def test_pass_after_the_preparation_encodes_no_partner_and_with_spare_memory_no_account(
-    bank, monkeypatch, spare_bytes_per_node, expected_counts
+@pytest.mark.parametrize("cause", ["version", "part"])
+@pytest.mark.parametrize(
+    ("spare_bytes_per_node", "min_share", "max_share"),
+    [(200, 1, 1), (450, 0.2, 0.8), (2000, 0, 0)],
+)
+def test_second_sweep_samples_only_the_accounts_that_the_first_could_not_keep(
+    bank, monkeypatch, cause, spare_bytes_per_node, min_share, max_share
 ):
     limit_memory(bank, monkeypatch, spare_bytes_per_node)
-    change_version(bank)
-    while not bank.publish_once():
-        pass
-    encode_nodes, partner_counts = messages.MessageTable._encode_nodes, []
+    if cause == "version":
+        change_version(bank)
+    else:
+        bank.deliver_transfer(5, 590)
+    while not ((current := bank.publisher._scorer._pass) and current.has_messages):
+        bank.publish_once()
+    sample_nodes, counts = builder.sample_nodes, []
 
-    def count_partners(table, nodes, *arguments, are_targets):
-        partner_counts.append(0 if are_targets else len(nodes))
-        return encode_nodes(table, nodes, *arguments, are_targets=are_targets)
+    def count_nodes(tables, nodes, *arguments):
+        counts.append(len(nodes))
+        return sample_nodes(tables, nodes, *arguments)
 
-    monkeypatch.setattr(messages.MessageTable, "_encode_nodes", count_partners)
+    with monkeypatch.context() as patch:
+        patch.setattr(builder, "sample_nodes", count_nodes)
+        bank.publish_until_idle()
+
+    assert min_share <= sum(counts) / ACCOUNT_COUNT <= max_share
     check_final_scores(bank)
-    assert set(partner_counts) == expected_counts
 
 
-@pytest.mark.parametrize("step_count", range(1, 14, 2))
+@pytest.mark.parametrize("step_count", range(1, 16, 2))
 def test_pass_never_publishes_an_accounts_score_from_before_its_last_part(bank, step_count):
     change_version(bank)
     for _ in range(step_count):

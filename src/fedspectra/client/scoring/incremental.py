@@ -1,16 +1,18 @@
 """Scores of a changing graph, from the messages that its nodes keep for the length of an epoch."""
 
 from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 
 import numpy as np
 import polars as pl
 
-from fedspectra.arrays import UInt32Array
+from fedspectra.arrays import Float32Array, UInt32Array
 from fedspectra.client.scoring.scorer import create_score_frame
 from fedspectra.graph.differences import has_same_node_indices
 from fedspectra.graph.version import Graph
 from fedspectra.kernels.threads import run_in_parallel
+from fedspectra.learning.ascending_pass import AscendingPass
 from fedspectra.learning.epoch import Epoch
 from fedspectra.learning.examples import Examples
 from fedspectra.learning.labels import AccountRows
@@ -24,7 +26,7 @@ class IncrementalScorer:
     """Scores `graph` under `epoch`, and prepares the messages of `next_epoch` if there is one.
 
     Without messages, a part takes about five times as long. So a large graph changes its epoch only
-    once `prepare_epoch` has encoded every node. Temporary files go to `state_directory`.
+    once `prepare_pass` has encoded every node. Temporary files go to `state_directory`.
     """
 
     def __init__(
@@ -33,7 +35,8 @@ class IncrementalScorer:
         self.graph, self._examples, self._state_directory = graph, examples, state_directory
         self.epoch, self._table = epoch, self._create_table(epoch)
         self.next_epoch: Epoch | None = None
-        self._next_table: MessageTable | None = None
+        self._pass: AscendingPass | None = None
+        """It has the table of `next_epoch` if there is one. Without it, a pass is lazy."""
 
     @property
     def revision(self) -> int:
@@ -42,12 +45,13 @@ class IncrementalScorer:
 
     @property
     def is_preparing(self) -> bool:
-        """Whether `prepare_epoch` has another step."""
-        return self.next_epoch is not None or self._table.keeps_states
+        """Whether `prepare_pass` has another step."""
+        return not self._pass.has_scores if self._pass else self.next_epoch is not None
 
-    @property
-    def batch_size(self) -> int:
-        """The accounts per batch of `score_batches` at which little work is repeated."""
+    def get_batch_size(self, file_row_count: int) -> int:
+        """Return the accounts per batch of `score_batches` at which little work is repeated."""
+        if self._pass:
+            return file_row_count
         return BATCH_SIZE if self._table.keeps_messages else 8 * BATCH_SIZE
 
     def advance_graph(
@@ -57,15 +61,15 @@ class IncrementalScorer:
 
         `changed_nodes` are at least those in which `graph` differs from the present one.
         """
-        if graph is not self.graph and not (
-            has_same_node_indices(graph, self.graph)
-            and all(
+        if graph is not self.graph:
+            tables = {self._table, self._pass.table if self._pass else self._table}
+            if not has_same_node_indices(graph, self.graph) or not all(
                 table.advance_graph(table.predictor.with_graph(graph, examples), changed_nodes)
-                for table in (self._table, self._next_table)
-                if table
-            )
-        ):
-            return False
+                for table in tables
+            ):
+                return False
+            if self._pass:
+                self._pass.discard_scores(changed_nodes)
         self.graph, self._examples = graph, examples
         return True
 
@@ -80,25 +84,29 @@ class IncrementalScorer:
 
     def schedule_epoch(self, epoch: Epoch) -> None:
         """Make `epoch` the next one, in place of any other."""
-        self.next_epoch, self._next_table = epoch, None
-        self._table.free_states()
+        self.next_epoch, self._pass = epoch, None
 
-    def prepare_epoch(self, is_interrupted: Callable[[], bool]) -> None:
-        """Encode the nodes of `next_epoch`, make it `epoch`, then score its accounts for the pass.
+    def schedule_refresh(self) -> None:
+        """Let a large graph prepare another pass of `epoch`, at the present `revision`."""
+        self._pass = None
+        if self.graph.node_count >= _MIN_PREPARED_NODE_COUNT and self._table.keeps_messages:
+            self._pass = AscendingPass(self._table, self.revision)
+
+    def prepare_pass(self, is_interrupted: Callable[[], bool]) -> None:
+        """Encode the nodes, make any `next_epoch` the `epoch`, then score the accounts.
 
         Each call takes one step, for as long as `is_preparing`.
         """
-        if self.next_epoch is None:
-            self._table.fill_scores(is_interrupted)
-        elif self._next_table is None:
+        if self._pass is None:
+            assert self.next_epoch is not None
             self._table.make_room_for_successor()
-            self._next_table = self._create_table(self.next_epoch, is_deferred=True)
-            self._next_table.keep_states()
-        elif not self._next_table.has_partner_records:
-            self._next_table.fill_partner_records(is_interrupted)
-        elif self._next_table.fill_messages(is_interrupted):
-            self.epoch, self._table = self.next_epoch, self._next_table
-            self.next_epoch = self._next_table = None
+            self._pass = AscendingPass(self._create_table(self.next_epoch, is_deferred=True), 1)
+        elif self._pass.has_messages:
+            self._pass.fill_scores(is_interrupted)
+        else:
+            self._pass.fill_messages(is_interrupted)
+        if self.next_epoch and self._pass.has_messages:
+            self.epoch, self._table, self.next_epoch = self.next_epoch, self._pass.table, None
 
     def score_rows(self, rows: AccountRows) -> pl.DataFrame:
         """Return the `create_score_frame` of the distinct account `rows`."""
@@ -113,11 +121,16 @@ class IncrementalScorer:
         No further batch starts once `is_interrupted`. See `MessageTable` for `min_revision`.
         """
         table, results = self._table, {}
+        predict_probabilities: Callable[[AccountRows], Float32Array] = (
+            self._pass.predict_probabilities
+            if self._pass
+            else partial(table.predict_probabilities, min_revision=min_revision)
+        )
 
         def score_range(start: int, stop: int) -> None:
             for index in range(start, stop):
                 if index == 0 or not is_interrupted():
-                    results[index] = table.predict_probabilities(batches[index], min_revision)
+                    results[index] = predict_probabilities(batches[index])
 
         chunk_size = 1 if table.keeps_messages else len(batches)
         run_in_parallel(score_range, len(batches), chunk_size=chunk_size)

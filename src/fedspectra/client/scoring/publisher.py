@@ -130,6 +130,7 @@ class ScorePublisher:
             raise
         if self._model_version and self._is_pass_due():
             if self._pass.remaining_shard_count == 0:
+                self._scorer.schedule_refresh()
                 self._start_pass(self._scorer.revision)
             with use_background_pool():
                 self._advance_pass()
@@ -268,7 +269,7 @@ class ScorePublisher:
 
         while current.remaining_shard_count:
             if self._scorer.is_preparing:
-                self._scorer.prepare_epoch(is_interrupted)
+                self._scorer.prepare_pass(is_interrupted)
             else:
                 self._publish_shards(is_interrupted)
             if time.monotonic() >= yields_at:
@@ -282,9 +283,8 @@ class ScorePublisher:
         """Publish the next file of the pass. It ends early if `is_interrupted`."""
         current, scorer, start = self._pass, self._scorer, self._directory.position
         stop = start + current.remaining_shard_count
-        batches = list_shard_batches(
-            scorer.graph, start, stop, scorer.batch_size, _PASS_FILE_ROW_COUNT
-        )
+        batch_size = scorer.get_batch_size(_PASS_FILE_ROW_COUNT)
+        batches = list_shard_batches(scorer.graph, start, stop, batch_size, _PASS_FILE_ROW_COUNT)
         rows = [each for each, _ in batches]
         scores, batch_count = scorer.score_batches(rows, current.revision, is_interrupted)
         shard_count = sum(count for _, count in batches[:batch_count])

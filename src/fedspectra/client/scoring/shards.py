@@ -31,6 +31,8 @@ def list_shard_batches(
         _select_accounts, graph.node_count, *tables, first_key, max_distance, chunk_size=1 << 20
     )
     rows, shards = map(np.concatenate, zip(*chunks, strict=True))
+    if len(sizes) == 1:
+        return [(rows, shard_count)]
     batches = (shards // step).astype(np.uint16)  # NumPy sorts this type by radix.
     stops = np.bincount(batches, minlength=len(sizes)).cumsum()
     return [*zip(np.split(rows[batches.argsort(kind="stable")], stops[:-1]), sizes, strict=True)]
@@ -46,9 +48,10 @@ def _select_accounts(
     max_distance: np.uint64,
 ) -> tuple[Int64Array, UInt32Array]:
     """Return the rows and the relative shards of the accounts whose key follows `first_key`."""
-    nodes, count = np.empty(stop - start, np.uint32), 0
-    for node in range(start, stop):
+    nodes, count = np.empty(stop - start, np.uint32), np.uint64(0)
+    for node in range(np.uint64(start), np.uint64(stop)):
         nodes[count] = node
-        count += (node_keys[node] - first_key <= max_distance) & (account_rows[node] >= 0)
-    shards = (node_keys[nodes[:count]] - first_key) >> np.uint64(_SHARD_SHIFT)
-    return account_rows[nodes[:count]].astype(np.int64), shards.astype(np.uint32)
+        count += np.uint64(node_keys[node] - first_key <= max_distance)
+    nodes = nodes[:count][account_rows[nodes[:count]] >= 0]
+    shards = (node_keys[nodes] - first_key) >> np.uint64(_SHARD_SHIFT)
+    return account_rows[nodes].astype(np.int64), shards.astype(np.uint32)
