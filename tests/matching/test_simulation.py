@@ -1,5 +1,9 @@
 """Matching on real clients and replicas."""
 
+import re
+import subprocess
+import sys
+
 import polars as pl
 
 from fedspectra.client.config import load_client_config
@@ -20,7 +24,21 @@ def write_bank(directory, index, rows):
     accounts.write_parquet(directory / "0000" / "accounts.parquet")
 
 
-def test_simulate_flags_rows_that_only_matching_can_see(tmp_path, output, start_command):  # noqa: F811
+def list_kernels(text):
+    """Return the cache files, one per kernel and signature, that `NUMBA_DEBUG_CACHE` has named."""
+    return set(re.findall(r"[^/]+\.nbc", text))
+
+
+def test_prepared_banks_flag_rows_that_only_matching_can_see(
+    tmp_path,
+    monkeypatch,
+    output,  # noqa: F811
+    start_command,  # noqa: F811
+):
+    monkeypatch.setenv("NUMBA_DEBUG_CACHE", "1")
+    monkeypatch.setenv("PYTHONUNBUFFERED", "1")
+    prepare = [sys.executable, "-m", "fedspectra.simulation.prepare"]
+    prepared = list_kernels(subprocess.check_output(prepare, text=True))
     payments = create_payments(4, 120, STEP_COUNT)
     for index, name in enumerate(BANK_IDS[:4]):
         rows = payments.filter((pl.col("src_bank") == name) | (pl.col("dst_bank") == name))
@@ -43,6 +61,9 @@ def test_simulate_flags_rows_that_only_matching_can_see(tmp_path, output, start_
         (pl.col("src_bank") == "banka") | (pl.col("dst_bank") == "banka")
     ).select(select_faulty(0.4, 12, 20))[:, 0]
     assert is_faulty.gather(report["row"]).all() and len(report) > 0.7 * is_faulty.sum()
+    used = list_kernels(text + "".join(path.read_text() for path in output.rglob("*.log")))
+    assert any(name.startswith("evidence.sum_excess") for name in used)
+    assert not used - prepared, "simulation/warm_up.py must run these kernels"
 
 
 def test_matching_needs_consent_in_the_configuration(tmp_path):

@@ -12,6 +12,7 @@ from fedspectra.repair import repair_window
 from fedspectra.signature import compute_signature
 from fedspectra.signature.stream.monitor import StreamMonitor
 from fedspectra.simulation.generation import GenerationSettings, generate_consortium
+from fedspectra.simulation.warm_up import compile_stream_kernels
 
 
 def compile_kernels() -> None:
@@ -39,3 +40,4 @@ def compile_kernels() -> None:
 if __name__ == "__main__":
     find_etcd_binary(allow_install=True)
     compile_kernels()
+    compile_stream_kernels()
