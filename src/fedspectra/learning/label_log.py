@@ -92,7 +92,7 @@ def update_label_log(
         entries["is_late"][arrivals] = find_account_rows(previous or graph, keys[arrivals]) >= 0
     else:
         active = arrivals[has_transfers(graph, rows[arrivals])]
-        first_times, last_times = _find_activity_spans(graph, rows[active])
+        first_times, last_times = find_activity_spans(graph, rows[active])
         if _are_accounts_closed(first_times, last_times, window):
             entries["is_late"][active], entries["time"][active] = True, last_times.clip(*window)
     if previous is not None:
@@ -110,7 +110,7 @@ def update_label_log(
         & (entries["time"] > window.start)
         & (entries["time"] < window.end - _CLOSURE_WINDOW_SHARE * window.length)
     )
-    _, last_times = _find_activity_spans(graph, rows[tested])
+    _, last_times = find_activity_spans(graph, rows[tested])
     entries["is_static"][tested] = last_times > entries["time"][tested]
 
     current = LabelLog(entries)
@@ -155,7 +155,7 @@ def _find_continued_labels(
     is_continued[returned] = durations <= (retracted_at - entries["time"][returned]).clip(min=0)
     tested = returned[durations > _LONG_RETRACTION_DELAY_SHARE * label_delay]
     tested = tested[has_transfers(graph, rows[tested])]
-    _, last_times = _find_activity_spans(graph, rows[tested])
+    _, last_times = find_activity_spans(graph, rows[tested])
     is_continued[tested] &= last_times <= entries["retracted_at"][tested]
     return is_continued
 
@@ -186,7 +186,7 @@ def _are_accounts_closed(first_times: Times, last_times: Times, window: Window) 
     return bool(stop_count - start_count > threshold)
 
 
-def _find_activity_spans(graph: Graph, rows: NDArray[np.int64]) -> tuple[Times, Times]:
+def find_activity_spans(graph: Graph, rows: NDArray[np.int64]) -> tuple[Times, Times]:
     """Return the times of the first and of the last sampled transfer of the account `rows`."""
     first_times, last_times = np.full(len(rows), np.inf), np.full(len(rows), -np.inf)
     nodes = graph.account_nodes[rows]

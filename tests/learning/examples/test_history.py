@@ -54,11 +54,6 @@ def test_labels_of_a_downtime_get_examples_of_the_day_before_them():
     assert np.isin(entries["key"], table["key"][(lead_times > 0) & (lead_times <= 86_400)]).all()
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="an undated label is captured only from the snapshot before the downtime",
-)
 def test_undated_labels_of_a_downtime_get_examples_with_its_transfers():
     previous, examples = replay_weeks(42, is_dated=False)
     graph = TIMELINE.build_snapshot(52, is_dated=False)
@@ -73,6 +68,11 @@ def test_undated_labels_of_a_downtime_get_examples_with_its_transfers():
     if len(keys) <= 5 or not np.isin(keys, table["key"][lead_times > 0]).all():
         pytest.fail("the scenario needs more than 5 new labels, each with an example before it")
     assert np.isin(keys, table["key"][(lead_times > 0) & (table["cutoff"] > get_time(42))]).all()
+    shown = table[np.isin(table["key"], keys) & (lead_times > 0)]
+    label_times = dict(
+        zip(compute_node_keys(labelled["account_id"]), labelled["labelled_at"], strict=True)
+    )
+    assert all(each["cutoff"] <= label_times[each["key"]] + 86_400 for each in shown)
 
 
 def test_undated_label_keeps_its_arrival_time_through_a_rebuild():

@@ -33,6 +33,7 @@ from fedspectra.learning.label_log import (
     DEFAULT_LABEL_DELAY_DAYS,
     LabelLog,
     find_account_rows,
+    find_activity_spans,
     has_transfers,
     update_label_log,
 )
@@ -364,18 +365,25 @@ def _capture_backlog(
     """Yield the examples that daily snapshots since the data time `previous_end` would have given.
 
     After a downtime, a fraud can have begun after the previous snapshot. An undated label has the
-    time of the window's end, so `graph` could show what followed it.
+    time of the window's end. It is taken to follow the day of its account's last transfer, so that
+    no example shows the account's closure.
     """
     assert log.window is not None
     window, day = log.window, log.window.convert_days(1)
     first_time = max(previous_end + day, window.start + _get_cohort_interval(log))
-    entries = entries[(entries["time"] > first_time) & (entries["time"] != window.end)]
-    entries = entries[has_transfers(graph, find_account_rows(graph, entries["key"]))]
-    if not len(entries):
-        return
-    cutoffs = np.minimum(np.nextafter(entries["time"], -np.inf), window.end)
+    entries = entries[entries["time"] > first_time]
+    rows = find_account_rows(graph, entries["key"])
     width = max(day, (window.end - first_time) / _MAX_BACKLOG_CAPTURE_COUNT)
+    step_count, is_undated = (window.end - first_time) // width, entries["time"] == window.end
+    is_due = has_transfers(graph, rows) & (~is_undated | (step_count > 0))
+    if not is_due.any():
+        return
+    entries, rows, is_undated = entries[is_due], rows[is_due], is_undated[is_due]
+    cutoffs = np.minimum(np.nextafter(entries["time"], -np.inf), window.end)
     groups, source = (window.end - cutoffs) // width, create_source(graph, log)
+    _, last_times = find_activity_spans(graph, rows[is_undated])
+    groups[is_undated] = np.floor((window.end - last_times) / width).clip(1, step_count)
+    cutoffs[is_undated] = window.end - groups[is_undated] * width
     for group in np.unique(groups)[::-1]:
         is_member = groups == group
         yield source.capture_segment(cutoffs[is_member].min(), entries["key"][is_member])
