@@ -298,12 +298,10 @@ async def test_rollback_does_not_wait_for_the_gates_idle_time(
     await run_rounds(script, client)
 
 
-@pytest.mark.xfail(
-    reason="the client can tell other processes only by a rename",
-    raises=AssertionError,
-    strict=True,
-)
-def test_rollback_reaches_other_processes_from_a_read_only_state_directory(bank, monkeypatch):
+@pytest.mark.parametrize("is_client_stopped", [False, True])
+def test_rollback_reaches_other_processes_from_a_read_only_state_directory(
+    bank, monkeypatch, is_client_stopped
+):
     def refuse_write(*_):
         raise OSError(errno.EROFS, "Read-only file system")
 
@@ -319,5 +317,13 @@ def test_rollback_reaches_other_processes_from_a_read_only_state_directory(bank,
         graph, None, replace(bank.model_version, version=2, rollback_version=2)
     )
 
-    served = VersionGate(directory).load_serving_version()
-    assert served is None or served.version == 2
+    serving_gate = VersionGate(directory)
+    assert serving_gate.load_serving_version() is None
+    if is_client_stopped:
+        del client_gate
+        assert serving_gate.load_serving_version() is None
+    else:
+        monkeypatch.undo()
+        client_gate.save_pending_versions()
+        assert serving_gate.load_serving_version().version == 2
+        assert [path.name for path in directory.glob("gate/selected-*")] == ["selected-2-2"]

@@ -6,8 +6,9 @@
     gate/most-alerts.bin
     gate/pinned.bin        the version that the pin in the bank's directives names
 
-V and R are in a file name because a full disk still allows a rename. The other files are copies of
-the consortium's versions, so they can be downloaded again, and an erasure need not delete them.
+V and R are in a file name because a full disk still allows a rename. On a read-only disk they are
+in a `MarkerLock`. The other files are copies of the consortium's versions, so they can be
+downloaded again, and an erasure need not delete them.
 """
 
 import fcntl
@@ -21,6 +22,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from fedspectra.client.model_cache import load_model_version, save_model_version
+from fedspectra.client.scoring.marker_lock import MarkerLock, read_marker_lock
 from fedspectra.client.standby import directives
 from fedspectra.protocol.errors import StorageError, UnavailableError
 from fedspectra.protocol.update import ModelVersion
@@ -62,6 +64,9 @@ class GateFiles:
         self._state_directory, self._directory = state_directory, state_directory / "gate"
         self._cache: dict[str, tuple[object, ModelVersion]] = {}
         self.pending: dict[str, ModelVersion] = {}
+        self._marker_lock: MarkerLock | None = None
+        self._unwritten_marker: Marker | None = None
+        """The latest that any process has announced. It outlasts that process."""
 
     @contextmanager
     def lock_files(self, *, is_shared: bool = False) -> Iterator[None]:
@@ -84,7 +89,11 @@ class GateFiles:
 
     def read_marker(self) -> Marker | None:
         """Return the marker, or None if no version has passed since release 0.5."""
-        return max(self._list_markers(), default=None)
+        markers = [*filter(None, [self._unwritten_marker])]
+        if announced := read_marker_lock(self._directory):
+            markers.append(Marker(*announced))
+        self._unwritten_marker = max(markers, default=None)
+        return max([*markers, *self._list_markers()], default=None)
 
     def read_pin(self) -> directives.Pin:
         """Return the recorded pin. If the directives have lost it, `PINNED` still has it."""
@@ -154,6 +163,8 @@ class GateFiles:
             if is_current:
                 self._write_pending(name)
             self.pending.pop(name, None)
+        if self._marker_lock and (marker := self.read_marker()):
+            self.write_marker(marker)
 
     def delete_pinned(self) -> None:
         """Delete `PINNED`. The caller holds the lock."""
@@ -171,8 +182,11 @@ class GateFiles:
             if not path.exists():
                 path.touch(0o600)
             sync_directory(self._directory)
+            self._marker_lock = self._unwritten_marker = None
         except OSError as error:
             logger.warning("Cannot record that version %d has passed: %s", marker.version, error)
+            with suppress(OSError):
+                self._marker_lock = MarkerLock(self._directory, *marker)
 
     def _write_pending(self, name: str) -> None:
         save_model_version(self._directory, self.pending[name], name)

@@ -1,0 +1,39 @@
+"""Tells other processes two numbers through a directory that cannot be written.
+
+They are the start and the length of a read lock, which lasts while its descriptor is open.
+"""
+
+import fcntl
+import os
+import struct
+import weakref
+from contextlib import suppress
+from pathlib import Path
+
+_FLOCK = struct.Struct("hhqqi4x")
+"""`struct flock`: the type, the origin, the start, the length and a process id."""
+
+
+class MarkerLock:
+    """Announces `version` and `rollback_version` on `directory` while this instance exists."""
+
+    def __init__(self, directory: Path, version: int, rollback_version: int) -> None:
+        weakref.finalize(self, os.close, descriptor := os.open(directory, os.O_RDONLY))
+        lock = _FLOCK.pack(fcntl.F_RDLCK, os.SEEK_SET, version, rollback_version + 1, 0)
+        fcntl.fcntl(descriptor, fcntl.F_OFD_SETLK, lock)
+
+
+def read_marker_lock(directory: Path) -> tuple[int, int] | None:
+    """Return the numbers of a `MarkerLock` of any process on `directory`, or None."""
+    with suppress(OSError):
+        descriptor = os.open(directory, os.O_RDONLY)
+        try:
+            query = _FLOCK.pack(fcntl.F_WRLCK, os.SEEK_SET, 0, 0, 0)
+            kind, _, start, length, _ = _FLOCK.unpack(
+                fcntl.fcntl(descriptor, fcntl.F_OFD_GETLK, query)
+            )
+        finally:
+            os.close(descriptor)
+        if kind != fcntl.F_UNLCK and length:
+            return start, length - 1
+    return None
