@@ -31,7 +31,8 @@ def main() -> None:
         tempfile.TemporaryDirectory() as name,
         create_memory_group(arguments.memory_gib) as launcher,
     ):
-        feed = PartFeed(arguments.directory or Path(name, "bank"), arguments.accounts)
+        directory = arguments.directory or Path(name, "bank")
+        feed = PartFeed(directory, arguments.accounts, has_inbound_transfers=True)
         if not feed.dataset.directory.exists():
             run_measured("-m", "fedspectra.simulation.prepare")
             feed.dataset.write_window(thread_count=len(os.sched_getaffinity(0)))

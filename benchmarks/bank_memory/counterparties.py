@@ -45,13 +45,28 @@ class Counterparty:
 
     async def run_round(self, new_rows: pl.DataFrame | None) -> None:
         if new_rows is not None:
-            ids = new_rows.select(account_id="dst", feature=0.0)
+            ids = new_rows.select(account_id="own_id", feature=0.0)
             self._accounts = pl.concat([self._accounts, ids]).unique(maintain_order=True)
-            self._graph = build_graph(self._accounts, new_rows, self._graph, append=True)
+            rows = new_rows.drop("own_id", "bank")
+            self._graph = build_graph(self._accounts, rows, self._graph, append=True)
             self._timeline = build_timeline(self._graph, self._timeline)
         if self._graph:
             self._worker.start_round(Round(self._graph, self._timeline, time.time(), None))
             await self._worker.wait_for_exchange()
+
+
+def _read_rows(paths: list[Path]) -> pl.DataFrame:
+    """Return the rows with a counterparty, with its code as `bank` and its account as `own_id`."""
+    when_inbound = pl.when(pl.col("dst_bank") == OWN_BANK_CODE)
+    return (
+        pl.scan_parquet(paths)
+        .filter(pl.col("src_bank") != pl.col("dst_bank"))
+        .with_columns(
+            bank=when_inbound.then("src_bank").otherwise("dst_bank"),
+            own_id=when_inbound.then("src").otherwise("dst"),
+        )
+        .collect()
+    )
 
 
 async def run_counterparties(directory: Path, round_interval: float) -> None:
@@ -62,8 +77,7 @@ async def run_counterparties(directory: Path, round_interval: float) -> None:
         while True:
             started_at, rows = time.monotonic(), {}
             if paths := sorted(p for p in last_path.parent.glob("part-*") if p > last_path):
-                frame = pl.scan_parquet(paths).filter(pl.col("dst_bank") != OWN_BANK_CODE).collect()
-                rows, last_path = frame.partition_by("dst_bank", as_dict=True), paths[-1]
+                rows, last_path = _read_rows(paths).partition_by("bank", as_dict=True), paths[-1]
             for name, peer in peers.items():
                 await peer.run_round(rows.get((name,)))
             print(f"A round took {time.monotonic() - started_at:.1f} s", flush=True)

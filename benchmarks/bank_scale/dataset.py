@@ -37,6 +37,8 @@ class Dataset:
     part_row_count: int | None = None
     """Transfers per part file of the initial window. By default it has at most 120 parts."""
     has_bank_codes: bool = False
+    has_inbound_transfers: bool = False
+    """Whether half of the pairs with another bank pay the bank. It needs `has_bank_codes`."""
     has_late_labels: bool = False
     """Whether only fraud is labelled, with `labelled_at` in the accounts table."""
     seed: int = 0
@@ -148,7 +150,15 @@ class Dataset:
             return transfers
         codes = pl.Series([OWN_BANK_CODE, *OTHER_BANK_CODES])
         indices = is_external * (1 + payees % len(OTHER_BANK_CODES))
-        return transfers.with_columns(src_bank=pl.lit(OWN_BANK_CODE), dst_bank=codes[indices])
+        transfers = transfers.with_columns(src_bank=pl.lit(OWN_BANK_CODE), dst_bank=codes[indices])
+        if not self.has_inbound_transfers:
+            return transfers
+        is_inbound = pl.Series(is_external & (pairs >> 16 & 1 == 1))
+        return transfers.with_columns(
+            pl.when(is_inbound).then(other).otherwise(name).alias(name)
+            for pair in (("src", "dst"), ("src_bank", "dst_bank"))
+            for name, other in (pair, pair[::-1])
+        )
 
     def _create_ids(self, ranks: np.ndarray) -> pl.Series:
         return pl.Series(_hash_values(ranks, 0).view(np.int64))

@@ -16,13 +16,14 @@ PART_ROW_COUNT = 75_000
 class PartFeed:
     """Its state is the names of the part files, so a later process continues it."""
 
-    def __init__(self, directory: Path, account_count: int) -> None:
+    def __init__(self, directory: Path, account_count: int, **dataset_options: bool) -> None:
         self.dataset = Dataset(
             directory.absolute(),
             account_count,
             has_late_labels=True,
             has_bank_codes=True,
             part_row_count=PART_ROW_COUNT,
+            **dataset_options,
         )
         self._directory = self.dataset.directory / "transfers"
 
@@ -69,4 +70,5 @@ class PartFeed:
 
 
 def _list_accounts(rows: pl.DataFrame) -> pl.Series:
-    return pl.concat([rows["src"], rows.filter(dst_bank=OWN_BANK_CODE)["dst"]]).unique()
+    sides = (rows.filter(pl.col(f"{side}_bank") == OWN_BANK_CODE)[side] for side in ("src", "dst"))
+    return pl.concat(sides).unique()
