@@ -94,7 +94,7 @@ def test_account_update_resolves_the_labels_again_only_if_it_changes_one(bank, m
     assert find_changed_accounts(graph, earlier).tolist() == [2]
 
 
-def test_superseded_snapshot_keeps_its_degrees_only_while_they_are_in_use(bank):
+def test_superseded_snapshot_keeps_its_degrees_only_while_they_are_in_use(bank, monkeypatch):
     earlier = bank.ingest()
     used, unused = earlier.out_degree, weakref.ref(earlier.in_degree)
     expected = earlier.in_degree.tolist()
@@ -106,5 +106,8 @@ def test_superseded_snapshot_keeps_its_degrees_only_while_they_are_in_use(bank):
     graph.inherit_indexes(earlier)  # As the extension of an empty repair does.
     assert graph.out_degree is inherited
     assert earlier.out_degree is used
+    with monkeypatch.context() as patch:
+        patch.delattr(Adjacency, "count_degrees")
+        assert earlier.read_degrees(np.arange(earlier.node_count), "incoming").tolist() == expected
     assert unused() is None
     assert earlier.in_degree.tolist() == expected

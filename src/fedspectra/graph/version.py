@@ -194,6 +194,13 @@ class Graph:
     def in_degree(self) -> NDArray[np.uint32]:
         return self._get_degrees("incoming")
 
+    def read_degrees(self, nodes: NDArray[np.uint32], direction: Direction) -> NDArray[np.uint32]:
+        """Return the degrees of `nodes`, without counting those of all others."""
+        if (degrees := self._find_degrees(direction)) is not None:
+            return degrees[nodes]
+        nodes = _check_indices("nodes", nodes, self.node_count)
+        return self._get_adjacency(direction).count_rows(nodes).astype(np.uint32)
+
     def read_account_ids(self, rows: NDArray[np.int64] | None = None) -> pl.Series:
         """Return the `account_id` of `rows`, by default all, with its type in the input."""
         return self.storage.account_ids.read_ids(rows)

@@ -136,7 +136,7 @@ def find_account_rows(graph: Graph, keys: UInt64Array) -> NDArray[np.int64]:
 def has_transfers(graph: Graph, rows: NDArray[np.int64]) -> NDArray[np.bool_]:
     """Return whether each of the account `rows` has a transfer. Row -1 has none."""
     nodes, is_active = graph.account_nodes[rows[rows >= 0]], rows >= 0
-    is_active[rows >= 0] = (graph.out_degree[nodes] > 0) | (graph.in_degree[nodes] > 0)
+    is_active[rows >= 0] = np.any([graph.read_degrees(nodes, each) for each in DIRECTIONS], axis=0)
     return is_active
 
 

@@ -127,6 +127,12 @@ class Adjacency:
         run_in_parallel(write_degrees, node_count, *tables, degrees, chunk_size=1 << 18)
         return degrees
 
+    def count_rows(self, nodes: UInt32Array) -> NDArray[np.int64]:
+        """Return the degree of each of `nodes`."""
+        return sum_ranges(
+            *(find_ranges(nodes, each) for each in (self._table, self._removal_table))
+        )
+
     def update_degrees(
         self, earlier: UInt32Array, nodes: UInt32Array, node_count: int
     ) -> UInt32Array:
@@ -139,8 +145,7 @@ class Adjacency:
             degrees[start:stop] = earlier[start:stop]
 
         def count_chunk(start: int, stop: int) -> None:
-            chunk, tables = nodes[start:stop], (self._table, self._removal_table)
-            degrees[chunk] = sum_ranges(*(find_ranges(chunk, table) for table in tables))
+            degrees[nodes[start:stop]] = self.count_rows(nodes[start:stop])
 
         run_in_parallel(copy_chunk, len(earlier), chunk_size=1 << 21)
         run_in_parallel(count_chunk, len(nodes), chunk_size=4 * _CHUNK_NODE_COUNT)
