@@ -29,7 +29,7 @@ from fedspectra.protocol.kit import ReplicaAddress
 
 _NAMESPACE_VARIABLE = "WIDE_AREA_HAS_NAMESPACE"
 _KEEPALIVE_TIMEOUT = 50.0
-_MAX_KEEPALIVE_SHARE = 0.4
+_MAX_KEEPALIVE_SHARE = 0.6
 """Of the interval, so that idle connections close between two rounds, as they do in 5 minutes."""
 _PERCENTILES = (50, 90, 100)
 

@@ -208,6 +208,7 @@ class Replica:
                 tasks.create_task(self.acceptor.run())
                 tasks.create_task(self._drive_rounds())
                 tasks.create_task(self._check_before_rounds())
+                tasks.create_task(self.store.peers.keep_connections())
                 tasks.create_task(self._changes.run())
                 tasks.create_task(self._pack_versions())
                 tasks.create_task(self.certificates.run())

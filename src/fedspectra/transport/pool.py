@@ -1,6 +1,7 @@
 """The kept-alive connections to one replica."""
 
 import asyncio
+import contextlib
 import ssl
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
@@ -11,6 +12,7 @@ from yarl import URL
 
 from fedspectra.protocol.base import Buffer
 from fedspectra.protocol.kit import format_url
+from fedspectra.protocol.limits import MAX_INACTIVITY_TIMEOUT
 from fedspectra.protocol.wire import USER_AGENT
 from fedspectra.transport.bodies import create_payload, read_chunks
 from fedspectra.transport.inactivity import InactivityTimer, TimedResponse
@@ -107,6 +109,18 @@ class ConnectionPool:
             self._spare_kept_count += is_kept
             self._request_count -= 1
 
+    async def refresh_connections(self, path: str) -> None:
+        """Send a GET of `path` on each connection that may be kept, or open it for that request.
+
+        Repeat this every `get_refresh_interval` seconds, and no request waits for a handshake.
+        """
+
+        async def refresh_connection() -> None:
+            with contextlib.suppress(OSError):
+                await self.send_request("GET", path, inactivity_timeout=MAX_INACTIVITY_TIMEOUT)
+
+        await asyncio.gather(*(refresh_connection() for _ in range(self._spare_kept_count)))
+
     async def close(self) -> None:
         """Close every connection. Requests in progress and later ones raise `OSError`."""
         self._is_closed = True
@@ -138,6 +152,11 @@ class ConnectionPool:
             response_class=TimedResponse,
         )
         return self._session
+
+
+def get_refresh_interval() -> float:
+    """Return the seconds between two uses of a connection that keep it open, with a margin."""
+    return _KEEPALIVE_TIMEOUT / 3
 
 
 def _describe_error(error: aiohttp.ClientError) -> str:

@@ -6,7 +6,7 @@ import logging
 import time
 from collections import Counter, defaultdict
 from collections.abc import Callable, Coroutine, Iterator, Mapping, Sequence
-from typing import TypeVar
+from typing import NoReturn, TypeVar
 
 import zstandard
 
@@ -17,6 +17,7 @@ from fedspectra.protocol.base import Buffer
 from fedspectra.protocol.errors import StorageError, UnavailableError
 from fedspectra.protocol.limits import INACTIVITY_TIMEOUT
 from fedspectra.transport import Response
+from fedspectra.transport.pool import get_refresh_interval
 
 logger = logging.getLogger(__name__)
 
@@ -145,6 +146,15 @@ class PeerFiles:
         links = self._health.load.links
         while (sender := self._senders.get(path, "")) in links and not links[sender].is_silent():
             await asyncio.sleep(_POLL_INTERVAL)
+
+    async def keep_connections(self) -> NoReturn:
+        """Keep the connections to distant peers open between the rounds, until cancelled."""
+        load = self._health.load
+        while True:
+            await asyncio.sleep(get_refresh_interval())
+            for peer, link in load.links.items():
+                if link.report and not (link.is_local() or load.is_transferring()):
+                    self._start_task(self._pools[peer].refresh_connections("/healthz"))
 
     async def close(self) -> None:
         """Cancel the requests in progress and close the connections."""
