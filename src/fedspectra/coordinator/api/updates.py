@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import time
 from functools import partial
 
 from fedspectra.coordinator.api.context import UPLOAD_BUDGET_BYTES, ApiContext, RouteTable
@@ -92,6 +93,7 @@ async def _receive_update(context: ApiContext, request: Request) -> Response:
             update = await asyncio.to_thread(validate_body, error.body, layout=layout)
         finally:
             replica.load.uploads.finish_transfer(client_id)
+        replica.load.capacity.record_upload(time.monotonic(), length)
         with contextlib.suppress(DeferredUpdateError):
             return create_json_response(await replica.acceptor.accept_update(update))
     # Outside the budget, which the updates that end this wait need.

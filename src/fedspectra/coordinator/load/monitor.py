@@ -8,6 +8,7 @@ import time
 from collections import deque
 from collections.abc import Callable, Iterator
 
+from fedspectra.coordinator.load.capacity import CapacityMeter
 from fedspectra.coordinator.load.links import Direction, LoadReport, PeerLink
 from fedspectra.coordinator.load.saturation import MIN_LIMITED_TIME, LinkSaturation
 from fedspectra.coordinator.load.slowness import SAMPLE_INTERVAL, SlownessTracker
@@ -37,7 +38,7 @@ class LoadMonitor:
         self.copies = TransferWindow()
         """The segments that this replica sends to its peers."""
         self.bank_count = 0
-        self.saturation = LinkSaturation()
+        self.saturation, self.capacity = LinkSaturation(), CapacityMeter()
         self.slowness = SlownessTracker()
         self.links: dict[str, PeerLink] = {}
         """`run` keeps one for each peer."""
@@ -167,14 +168,17 @@ class LoadMonitor:
         self.uploads.scale = self.downloads.scale = self.copies.scale = self.get_size_scale()
         self.downloads.is_adaptive = self.needs_admission()
         is_congested, is_limited = False, self.get_saturated_time() > MIN_LIMITED_TIME
+        proven_bytes = self.capacity.get_proven_bytes(time.monotonic())
         for link in filter(None, map(self.links.get, copy_targets)):
-            self.copies.observe_link(link.estimate_state("outbound"), is_limited)
+            self.copies.observe_link(link.estimate_state("outbound"), is_limited, proven_bytes)
         for direction, window in windows.items():
             state = min((each.estimate_state(direction) for each in links), default=LinkState.CLEAR)
-            window.observe_link(state, is_limited)
+            window.observe_link(state, is_limited, proven_bytes)
             # Probes in progress are also late if the peers' event loops are.
             is_measured = any(each.get_measured_state(direction) for each in links)
             is_congested |= is_measured and state is LinkState.CONGESTED
+        if is_congested:
+            self.capacity.discard_uploads()
         self.saturation.observe_link(
             time.monotonic(),
             is_congested and self.is_transferring(),

@@ -95,12 +95,16 @@ class TransferWindow:
         if self.waiters or self._gain < 0:
             self._set_limit(self.limit + self._gain * byte_count)
 
-    def observe_link(self, state: LinkState, is_limited: bool) -> None:
-        """Apply one sample of the link. `is_limited` says that it has recently been saturated."""
+    def observe_link(self, state: LinkState, is_limited: bool, proven_bytes: int = 0) -> None:
+        """Apply one sample of the link. `is_limited` says that it has recently been saturated.
+
+        Otherwise a clear link gets a window of at least `proven_bytes`, from `CapacityMeter`.
+        """
         clear_gain = _CAUTIOUS_GAIN if is_limited else _FAST_GAIN
         self._gain = (clear_gain, 0.0, -_BACKOFF_GAIN)[state]
+        minimum = 0 if is_limited or state is LinkState.CONGESTED else proven_bytes
         if not self.waiters:  # The link may slow down before the next burst.
-            self.limit = min(self.limit, max(self._initial_limit, 2 * self.active_bytes))
+            self.limit = min(self.limit, max(self._initial_limit, 2 * self.active_bytes, minimum))
         now = time.monotonic()
         if state is not LinkState.CLEAR:
             self._delayed_at = now
@@ -108,7 +112,7 @@ class TransferWindow:
             for name in [name for name, each in self._active.items() if each[2] < now]:
                 self._remove_transfer(name)
         if state is LinkState.CLEAR and (self.waiters or not is_limited):
-            self._set_limit(_SAMPLE_GROWTH * self.limit)
+            self._set_limit(max(_SAMPLE_GROWTH * self.limit, minimum))
 
     def _set_limit(self, limit: float) -> None:
         transfer_bytes = self.waiters[0][1] if self.waiters else 0
