@@ -6,6 +6,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from fedspectra.coordinator.load.capacity import CapacityMeter
 from fedspectra.coordinator.load.saturation import LinkSaturation
 from fedspectra.coordinator.load.slowness import SAMPLE_INTERVAL
 from fedspectra.coordinator.load.window import (
@@ -133,3 +134,17 @@ async def test_only_a_large_consortium_on_a_fast_link_starts_with_a_larger_windo
         window.start_round()
         window.observe_link(LinkState.DELAYED, is_limited=False)
         assert window.limit == limit
+
+
+@pytest.mark.parametrize(
+    ("age", "is_limited", "expected_count"), [(1, False, 25), (1, True, 5), (10, False, 5)]
+)
+async def test_burst_starts_with_what_a_link_that_is_not_limited_has_just_carried(
+    age, is_limited, expected_count
+):
+    capacity, window = CapacityMeter(), TransferWindow()
+    for index in range(100):
+        capacity.record_upload(index * 0.0101, TRANSFER_BYTES)
+    window.observe_link(LinkState.CLEAR, is_limited, capacity.get_proven_bytes(1 + age))
+    tasks = await start_transfers(window, 40)
+    assert sum(task.done() for task in tasks) == expected_count
