@@ -36,7 +36,7 @@ def run_rounds(client, monkeypatch):
         pass
 
     async def run(script, client=client):
-        async def run_script(self, produce_update, observe_version):
+        async def run_script(self, produce_update, observe_version, prepare_round):
             async def run_round(model_version):
                 observe_version(model_version)
                 return await produce_update(model_version)

@@ -1,3 +1,4 @@
+import asyncio
 import dataclasses
 import threading
 import urllib.error
@@ -11,6 +12,7 @@ from fedspectra.client.bank import Client
 from fedspectra.client.model_cache import save_model_version
 from fedspectra.coordinator.consortium import allocate_local_addresses
 from fedspectra.protocol.errors import ConfigurationError, FedspectraError, InputError
+from fedspectra.protocol.evidence import Evidence, Interval
 from fedspectra.protocol.policy import RoundPolicy
 from tests.support.client.bank import (
     get_metric,
@@ -80,6 +82,42 @@ async def test_round_does_not_wait_for_a_slow_ingest(files, run_rounds, monkeypa
         assert second.report == first.report
 
     await run_rounds(script)
+
+
+async def test_update_neither_repeats_nor_awaits_the_exchange_of_a_prepared_round(
+    files, client, run_rounds, monkeypatch
+):
+    monkeypatch.setattr("fedspectra.client.bank.EVIDENCE_TIMEOUT", 3600)
+    client.config = dataclasses.replace(client.config, matching=True)
+    worker, is_released, compared_snapshots = client._counterparties, asyncio.Event(), []
+    worker._config = client.config
+    is_released.set()
+
+    async def compare_rows(mailbox, pinned, is_trained):
+        compared_snapshots.append(snapshot := pinned.graph.snapshot)
+        basis = worker.queue.create_basis(pinned.graph.transfer_parts)
+        await is_released.wait()
+        interval = Interval(token=str(len(compared_snapshots)), snapshot=snapshot)
+        worker.queue.add_evidence({"matching": Evidence(intervals=(interval,))}, basis)
+
+    def list_tokens(update):
+        return [each.token for each in update.report.evidence["matching"].intervals]
+
+    async def script(run_round):
+        assert list_tokens(await run_round(files.create_version(0))) == ["1"]
+        await client.prepare_round(0.03)
+        files.append_part()
+        update = await run_round(files.create_version(1))
+        assert (update.report.snapshot, list_tokens(update)) == (2, ["1", "2"])
+        is_released.clear()
+        await client.prepare_round(0.03)
+        assert list_tokens(await run_round(files.create_version(2))) == ["1", "2"]
+        is_released.set()
+        assert list_tokens(await run_round(files.create_version(3))) == ["1", "2", "3", "4"]
+
+    monkeypatch.setattr(worker, "_run_round", compare_rows)
+    await run_rounds(script)
+    assert compared_snapshots == [1, 1, 2, 2]
 
 
 def read_probe(port, path):

@@ -58,7 +58,8 @@ logger = logging.getLogger(__name__)
 INGEST_SHARE_OF_DEADLINE = 0.25
 """A round waits this share of its deadline for an ingest, then trains on the previous graph."""
 EVIDENCE_TIMEOUT = 1.0
-"""Seconds that a trained update waits for the comparisons. Later evidence goes with the next."""
+"""Seconds that a trained update waits for comparisons that could not run before its round. Later
+evidence goes with the next."""
 _RETRY_DELAY_FACTOR = 4
 _MAX_RETRY_DELAY = 60.0
 _MAX_COMPACTION_INTERVAL = 600.0
@@ -95,7 +96,7 @@ class Client:
         self._model_version: ModelVersion | None = None
         self._observed_version: int | None = None
         self._saved_version: ModelVersion | None = None
-        self._has_checked_input = self._is_other_client_active = False
+        self._has_checked_input = self._is_other_client_active = self._is_prepared = False
         self._clock_steps, self._shared_origin = ClockSteps(), SharedOrigin()
         self._ingested_source = config.source
         self._source_totals = SourceTotalsWorker(config.feed.allowed_lateness, self._steps)
@@ -182,7 +183,8 @@ class Client:
                     run_mailbox = partial(self._counterparties.run, participant)
                     tasks.create_task(self._steps.run_loop("mailbox", run_mailbox))
                     observe = partial(self._steps.call_step, "observing", self.observe_version)
-                    await participant.run(self._produce_update_until_done, observe)
+                    prepare = self.prepare_round if self.poll_interval else None
+                    await participant.run(self._produce_update_until_done, observe, prepare)
 
     async def _wait_for_state(self, stack: ExitStack) -> None:
         """Own the state directory until `stack` ends. `predict` owns it during its own ingest."""
@@ -216,6 +218,20 @@ class Client:
             self._start_ingest(model_version)
         self._start_repair(model_version)
 
+    async def prepare_round(self, lead_time: float) -> None:
+        """Run the comparisons in the `lead_time` before the round, so that no update waits."""
+        current, version = self.graphs.current, self._model_version
+        if (
+            current
+            and version
+            and self._has_checked_input
+            and not self._may_lag_other_client(version)
+        ):
+            self._start_comparisons(current)
+            self._is_prepared = True
+            await asyncio.sleep(lead_time / 3)  # The counterparties post their items meanwhile.
+            await self._counterparties.wait_for_exchange(lead_time / 3)
+
     async def produce_update(self, model_version: ModelVersion) -> Update:
         """Bring the graph up to date, pin one version of it, and train on that version."""
         model_version = self._import_version(model_version)
@@ -233,12 +249,12 @@ class Client:
         # Before the first ingest has ended, the deliveries of a downtime may still be unread.
         if has_checked_input:
             observed_at = self.read_clock() - self._measure_clock_steps(pinned)
-        self._counterparties.start_round(
-            Round(pinned.graph, pinned.derived.timeline, self.read_clock(), self._entry)
-        )
-        self._source_totals.start_round(
-            self._ingested_source, pinned.graph, self.read_clock(), self._entry
-        )
+        is_prepared, self._is_prepared = self._is_prepared, False
+        if is_prepared:
+            for worker in (self._counterparties, self._source_totals):
+                worker.observe_round(pinned.graph, self._entry)
+        else:
+            self._start_comparisons(pinned)
         train = partial(
             create_update, pinned, model_version, self.client_id, observed_at=observed_at
         )
@@ -252,7 +268,8 @@ class Client:
             set_aside_tables=tuple(sorted(self.health.refusals)),
             holds_version=self.health.hold is not None,
         )
-        update = await self._add_evidence(replace(update, report=report))
+        evidence_timeout = 0.0 if is_prepared else EVIDENCE_TIMEOUT
+        update = await self._add_evidence(replace(update, report=report), evidence_timeout)
         self._steps.start_step("compaction", self.graphs.compact_store)
         report = self.graphs.remove_inherited_window(update.report)
         report = self._shared_origin.convert_report(report)
@@ -270,9 +287,14 @@ class Client:
         is_unchecked = time.time() - self.health.checked_at > self.health.rounds.round_deadline
         return entry.snapshot == UNKNOWN_SNAPSHOT or is_unchecked or not self._has_checked_input
 
-    async def _add_evidence(self, update: Update) -> Update:
+    def _start_comparisons(self, scored: ScoredGraph) -> None:
+        graph, now = scored.graph, self.read_clock()
+        self._counterparties.start_round(Round(graph, scored.derived.timeline, now, self._entry))
+        self._source_totals.start_round(self._ingested_source, graph, now, self._entry)
+
+    async def _add_evidence(self, update: Update, timeout: float) -> Update:
         """Return `update` with the comparisons' evidence, and report one that keeps failing."""
-        deadline = time.monotonic() + EVIDENCE_TIMEOUT
+        deadline = time.monotonic() + timeout
         for worker in (self._counterparties, self._source_totals):
             update = await worker.add_evidence(update, max(deadline - time.monotonic(), 0))
         if (problem := self._counterparties.problem) is None:

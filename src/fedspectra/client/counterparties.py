@@ -19,6 +19,7 @@ from fedspectra.client.participant import Participant
 from fedspectra.client.steps import StepRunner
 from fedspectra.graph.matched_rows import MatchedRows
 from fedspectra.graph.transfers import TransferPart
+from fedspectra.graph.version import Graph
 from fedspectra.matching.keys import BankKey
 from fedspectra.matching.parameters import PARAMETERS
 from fedspectra.protocol.disagreement import Disagreement
@@ -31,6 +32,7 @@ from fedspectra.protocol.mailbox import (
     MailboxReply,
     MailboxRequest,
 )
+from fedspectra.protocol.manifest import Contributor
 from fedspectra.protocol.update import Update
 from fedspectra.reconciliation.daily_scorer import DailyMemory
 from fedspectra.reconciliation.session import PeerSession, Round
@@ -94,6 +96,11 @@ class CounterpartyWorker:
         self._must_restart |= update_id != self._takeover_id
         self._takeover_id = update_id
 
+    def observe_round(self, graph: Graph, entry: Contributor | None) -> None:
+        """Make `add_evidence` serve an update of `graph`, after the decision `entry`."""
+        self._parts = graph.transfer_parts
+        self.queue.observe_entry(entry)
+
     def start_round(self, pinned: Round) -> None:
         """Make `run` process `pinned` in place of any round that still waits, if it takes part."""
         if not self._rounds.empty():
@@ -101,8 +108,7 @@ class CounterpartyWorker:
             self._rounds.task_done()
         self._is_trained.set()  # An earlier round may have ended without an update.
         self._is_trained = asyncio.Event()
-        self._parts = pinned.graph.transfer_parts
-        self.queue.observe_entry(pinned.entry)
+        self.observe_round(pinned.graph, pinned.entry)
         if pinned.timeline or self._config.matching:
             self._incomplete_round_count += 1
             self._rounds.put_nowait((pinned, self._is_trained))

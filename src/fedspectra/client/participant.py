@@ -39,8 +39,12 @@ _OBSERVATION_TIMEOUT_COUNT = 3
 """An upload that is not held ends within so many timeouts. A poll beside it costs a handshake."""
 _POLL_GRACE_PERIOD = 3.0
 """By so many seconds, a poll that a busy replica answers late may delay the training."""
+_MIN_LEAD_TIME, _MAX_LEAD_TIME = 3.0, 20.0
+_LEAD_SHARE = 1 / 6
+"""A round is prepared this share of the interval before its start, within these seconds."""
 
 Observer = Callable[[ModelVersion], None]
+Preparer = Callable[[float], Awaitable[None]]
 
 
 class Participant:
@@ -127,12 +131,15 @@ class Participant:
         self,
         produce_update: Callable[[ModelVersion], Awaitable[Update]],
         observe_version: Observer | None = None,
+        prepare_round: Preparer | None = None,
     ) -> NoReturn:
         """Take part in every round until cancelled, then close the connections.
 
         `observe_version` is called when a version arrives, and `produce_update` when the round
-        that trains on it starts. An update that the coordinator finds invalid, or a revoked
-        certificate, raises `RejectedError`.
+        that trains on it starts. If the pacing leaves time, `prepare_round` is awaited before that,
+        at the same time at all banks, with the seconds until the start. The connection is idle
+        meanwhile. An update that the coordinator finds invalid, or a revoked certificate, raises
+        `RejectedError`.
         """
         async with self:
             if not self.is_standby:
@@ -148,7 +155,14 @@ class Participant:
                 model_version = await self._add_average(download)
                 if observe_version:
                     observe_version(model_version)
-                later_download = await self._wait_for_round_start(download)
+                later_download = None
+                if prepare_round and (lead_time := self._get_lead_time(download)):
+                    prepare_at = download.round_starts_at - lead_time
+                    if not (later_download := await self._poll_until(download, prepare_at)):
+                        await prepare_round(lead_time)
+                later_download = later_download or await self._poll_until(
+                    download, download.round_starts_at
+                )
                 if later_download is None and self._is_yielding:
                     later_download = await self._wait_for_primary(download)
                 if later_download:
@@ -183,26 +197,33 @@ class Participant:
         # Only this request finds the bank's entry if the latest version lacks it.
         return await self._versions.download_after_round(round_number)
 
-    async def _wait_for_round_start(self, download: Download) -> Download | None:
-        """Return None at the round's start, or else a version that is published before it.
+    def _get_lead_time(self, download: Download) -> float | None:
+        """Return the seconds before the start at which to prepare the round, if there is time."""
+        interval = download.model_version.policy.rounds.round_interval
+        lead_time = min(_LEAD_SHARE * interval, _MAX_LEAD_TIME)
+        has_time = _MIN_LEAD_TIME <= lead_time < download.round_starts_at - time.monotonic()
+        return lead_time if has_time and not self._is_yielding else None
 
-        That is a rollback or a new policy, which can also move the start.
+    async def _poll_until(self, download: Download, end_time: float) -> Download | None:
+        """Return None at the monotonic `end_time`, or else a version that is published before it.
+
+        Before the round's start, that is a rollback or a new policy, which can also move the start.
         """
-        start_delay = download.round_starts_at - time.monotonic()
-        if start_delay > _MIN_POLLED_DELAY:
+        delay = end_time - time.monotonic()
+        if delay > _MIN_POLLED_DELAY:
             # The polls end at different times, and before the replicas are busy with the round.
-            deadline = download.round_starts_at - random.uniform(0.25, 1.0)
+            deadline = end_time - random.uniform(0.25, 1.0)
             version = download.model_version.version
             # In a large consortium, the replicas are still sending the version to other banks.
             extra_timeout = self._transport.advised_timeout - INACTIVITY_TIMEOUT
-            await asyncio.sleep(random.uniform(0.25, 0.75) * min(extra_timeout, start_delay / 2))
-            start_delay = download.round_starts_at - time.monotonic()
+            await asyncio.sleep(random.uniform(0.25, 0.75) * min(extra_timeout, delay / 2))
+            delay = end_time - time.monotonic()
             with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(start_delay + _POLL_GRACE_PERIOD):
+                async with asyncio.timeout(delay + _POLL_GRACE_PERIOD):
                     if later := await self._versions.download_before_deadline(version, deadline):
                         return later
-        if (start_delay := download.round_starts_at - time.monotonic()) > 0:
-            await asyncio.sleep(start_delay)
+        if (delay := end_time - time.monotonic()) > 0:
+            await asyncio.sleep(delay)
         return None
 
     async def _wait_for_primary(self, download: Download) -> Download | None:

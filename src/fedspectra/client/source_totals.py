@@ -20,7 +20,7 @@ _STEP = "control_totals"
 
 
 class SourceTotalsWorker:
-    """Runs the comparison while a round trains, as the step "control_totals" of `steps`."""
+    """Runs the comparison beside the rounds, as the step "control_totals" of `steps`."""
 
     def __init__(self, allowed_lateness: float, steps: StepRunner) -> None:
         self._reader, self._checker = ControlTotalsReader(), SourceTotalsChecker(allowed_lateness)
@@ -29,12 +29,16 @@ class SourceTotalsWorker:
         self._parts: tuple[TransferPart, ...] = ()
         """Those of the latest round."""
 
+    def observe_round(self, graph: Graph, entry: Contributor | None) -> None:
+        """Make `add_evidence` serve an update of `graph`, after the decision `entry`."""
+        self._parts = graph.transfer_parts
+        self.queue.observe_entry(entry)
+
     def start_round(
         self, source: BankSource, graph: Graph, time: float, entry: Contributor | None
     ) -> None:
         """Start to compare `graph` with the totals of `source`, if it has any."""
-        self._parts = graph.transfer_parts
-        self.queue.observe_entry(entry)
+        self.observe_round(graph, entry)
         if (location := source.control_totals) is None:
             return
 
