@@ -25,6 +25,14 @@ def test_records_start_at_a_cache_line(word_count, expected_count):
     assert records.ctypes.data % 64 == 0
 
 
+@pytest.mark.parametrize("word_count", [8, 11, 16, 48])
+@pytest.mark.parametrize("index_count", [0, 1, 300])
+def test_gathered_records_equal_indexed_ones(word_count, index_count):
+    records = np.arange(50 * word_count, dtype=np.uint32).reshape(50, word_count)
+    indices = (49 - np.arange(index_count) * 7 % 50).astype(np.uint32)
+    np.testing.assert_array_equal(gather.gather_records(records, indices), records[indices])
+
+
 @pytest.mark.parametrize("chunk_count", [0, 1, 50])
 def test_parallel_concatenation_keeps_the_order(chunk_count):
     chunks = [np.arange(index % 7, dtype=np.uint32) + index for index in range(chunk_count)]

@@ -25,6 +25,13 @@ def test_lanes_from_the_count_are_loaded_as_zero_and_not_stored(dtype, count):
 
 
 @pytest.mark.parametrize("lane_count", [12, 32, 80])
+def test_first_true_lane_is_found_and_none_gives_the_lane_count(lane_count):
+    get_lane_indices = simd.define_vectors(lane_count)[2]
+    find_lane = numba.njit(lambda first: simd.find_true_lane(get_lane_indices() >= first))
+    assert [*map(find_lane, (0, 11, 99))] == [0, 11, lane_count]
+
+
+@pytest.mark.parametrize("lane_count", [12, 32, 80])
 def test_operations_match_numpy(lane_count):
     load = simd.define_vectors(lane_count)[0]
 

@@ -1,3 +1,4 @@
+import numba
 import numpy as np
 import polars as pl
 import pytest
@@ -8,6 +9,7 @@ from fedspectra.graph.transfers import Overlay
 from fedspectra.learning import create_initial_parameters, layerwise, register_architecture
 from fedspectra.learning.fused import create_weights
 from fedspectra.learning.inference import Predictor, estimate_calibration
+from fedspectra.learning.inputs.approximations import encode_count, encode_packed_count, pack_count
 from fedspectra.learning.inputs.sampling import (
     NO_NODE,
     Additions,
@@ -72,6 +74,20 @@ def test_networks_that_share_their_inputs_have_the_logits_of_each_alone(architec
 
     np.testing.assert_array_equal(logits, [each.compute_logits(rows) for each in predictors])
     assert (logits[0] != logits[1]).all()
+
+
+@numba.njit
+def encode_both_ways(count):
+    return encode_count(count), encode_packed_count(pack_count(count) | 0xFF)
+
+
+def test_packed_degree_is_exact_below_65536_and_close_for_any_hub():
+    for count in (0, 1, 7, 1000, 65_535):
+        exact, packed = encode_both_ways(count)
+        assert packed == exact
+    for count in (65_536, 1_234_567, 2**32 - 1):
+        exact, packed = encode_both_ways(count)
+        assert packed == pytest.approx(exact, abs=2e-5)
 
 
 def test_addition_is_sampled_as_the_last_row_of_the_graph():

@@ -45,6 +45,16 @@ def test_scores_equal_those_of_the_predictor_with_any_memory(
         np.testing.assert_allclose(table.predict_probabilities(rows), expected, rtol=1e-5)
 
 
+def test_table_ends_before_its_revision_overflows(predictors):
+    table, no_nodes = MessageTable(predictors[0]), np.empty(0, np.uint32)
+    table.revision = 0xFFFE
+
+    assert table.advance_graph(predictors[0], no_nodes)
+    table.predict_probabilities(ROWS[:1])
+    assert table.get_kept_messages().revisions.max() == 0xFFFF
+    assert not table.advance_graph(predictors[0], no_nodes)
+
+
 def test_large_change_encodes_only_its_own_nodes_and_a_pass_each_partner_once(
     predictors, monkeypatch
 ):

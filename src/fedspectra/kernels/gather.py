@@ -6,7 +6,8 @@ from typing import Any, TypeVar
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.kernels.compilation import compile_kernel
+from fedspectra.kernels import simd
+from fedspectra.kernels.compilation import compile_inline_kernel, compile_kernel
 from fedspectra.kernels.memory import (
     FAR_PREFETCH_DISTANCE,
     PREFETCH_DISTANCE,
@@ -24,6 +25,8 @@ _MIN_GROUPED_COLUMN_LENGTH = 1 << 26
 _GROUPING_CHUNK_SIZE = 1 << 22
 _BLOCK_BITS = 21
 _NO_WORDS = np.empty(0, np.uint32)
+_COPIED_WORD_COUNT = 8
+_load_words, _, _ = simd.define_vectors(_COPIED_WORD_COUNT)
 
 
 def allocate_records(record_count: int, word_count: int) -> NDArray[np.uint32]:
@@ -69,6 +72,34 @@ def _gather_words(
         prefetch(words, indices[min(index + PREFETCH_DISTANCE, stop - 1)])
         for column in range(words.shape[1]):
             target[index, column] = words[indices[index], column]
+
+
+@compile_kernel
+def gather_records(records: NDArray[np.uint32], indices: NDArray[np.uint32]) -> NDArray[np.uint32]:
+    """Return `records[indices]`. A record has at least `_COPIED_WORD_COUNT` words.
+
+    This short loop keeps more loads in flight than one that also computes with the records.
+    """
+    words, width = records.reshape(-1), np.uint64(records.shape[1])
+    result = np.empty((len(indices), records.shape[1]), np.uint32)
+    last_column = width - np.uint64(_COPIED_WORD_COUNT)
+    for index in indices[:FAR_PREFETCH_DISTANCE]:
+        _prefetch_record(words, index * width, width)
+    for row in range(len(indices)):
+        ahead = indices[np.uint64(min(row + FAR_PREFETCH_DISTANCE, len(indices) - 1))]
+        _prefetch_record(words, ahead * width, width)
+        index, column = indices[row], np.uint64(0)
+        while column < last_column:
+            simd.store(result, (row, column), _load_words(records, (index, column)))
+            column += np.uint64(_COPIED_WORD_COUNT)
+        simd.store(result, (row, last_column), _load_words(records, (index, last_column)))
+    return result
+
+
+@compile_inline_kernel
+def _prefetch_record(words: NDArray[np.uint32], start: np.uint64, width: np.uint64) -> None:
+    prefetch_far(words, start)
+    prefetch_far(words, start + width - np.uint64(1))
 
 
 def gather_columns(

@@ -250,8 +250,13 @@ def _generate_store(call: _Call) -> Any:
     return call.context.get_dummy_value()
 
 
-def _generate_lane_count(call: _Call) -> Any:
-    count = call.builder.ctpop(call.builder.bitcast(call.values[0], ir.IntType(call.lane_count)))
+def _count_mask_bits(instruction: str, call: _Call) -> Any:
+    bits = call.builder.bitcast(call.values[0], ir.IntType(call.lane_count))
+    count = (
+        call.builder.ctpop(bits)
+        if instruction == "ctpop"
+        else call.builder.cttz(bits, cgutils.false_bit)
+    )
     resize = call.builder.zext if call.lane_count <= 32 else call.builder.trunc
     return resize(count, _LLVM_ELEMENTS[_INT])
 
@@ -321,7 +326,9 @@ absolute = _define_function(_promote, partial(_generate_lane_wise, "fabs"))
 floor = _define_function(_promote, partial(_generate_lane_wise, "floor"))
 multiply_add = _define_function(_promote, partial(_generate_lane_wise, "fmuladd"))
 count_bits = _define_function(_promote, partial(_generate_lane_wise, "ctpop"))
-count_true_lanes = _define_function(lambda _: _INT, _generate_lane_count)
+count_true_lanes = _define_function(lambda _: _INT, partial(_count_mask_bits, "ctpop"))
+find_true_lane = _define_function(lambda _: _INT, partial(_count_mask_bits, "cttz"))
+"""Returns the first true lane, or the number of lanes."""
 reduce_sum = _define_function(lambda v: v.dtype, partial(_generate_reduction, "add", "fadd"))
 reduce_min = _define_function(lambda v: v.dtype, partial(_generate_reduction, "smin", "fmin"))
 reduce_max = _define_function(lambda v: v.dtype, partial(_generate_reduction, "smax", "fmax"))

@@ -22,8 +22,6 @@ from fedspectra.learning.messages import MessageTable, Targets, visit_nodes
 _CHUNK_SIZE = 4096
 _MAX_KEPT_BYTES_PER_ACCOUNT = 128 + 16 * FANOUT
 """An account's state and sample. With 15 transfers per account, they take about 260 bytes."""
-_SPARE_MEMORY_SHARE = 1 / 2
-"""Of the memory beyond the tables. Other commands and a repair need the rest."""
 
 
 class AscendingPass:
@@ -41,7 +39,7 @@ class AscendingPass:
         byte_count = bisect_left(
             range(1, _MAX_KEPT_BYTES_PER_ACCOUNT * graph.account_count),
             True,
-            key=lambda count: not table.has_room_for_successor(int(count / _SPARE_MEMORY_SHARE)),
+            key=lambda count: not table.has_room_for_cache(count),
         )
         self._arena = _Arena(byte_count)
         self._kept_targets: dict[int, tuple[Targets, int]] = {}

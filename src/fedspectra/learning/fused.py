@@ -3,12 +3,13 @@
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 from torch import nn
 
-from fedspectra.arrays import Float32Array, Int64Array, UInt32Array
+from fedspectra.arrays import Float32Array, Int64Array, UInt32Array, UInt64Array
 from fedspectra.kernels import simd
 from fedspectra.kernels.compilation import compile_inline_kernel, compile_kernel
-from fedspectra.kernels.gather import allocate_records
+from fedspectra.kernels.gather import allocate_records, gather_records
 from fedspectra.kernels.memory import prefetch
 from fedspectra.kernels.simd import Vector, multiply_add
 from fedspectra.learning.inputs.label_evidence import (
@@ -153,14 +154,13 @@ def score_nodes(
         stop = min(start + _BLOCK_SIZE, len(nodes))
         block = slice_sample(sample, start, stop)
         edges = merge_partners(block)
-        partners = edges.partners
-        for partner in partners:
-            prefetch(messages, partner)
-        inputs = np.empty((len(weights.edge_encoder), len(partners) + PADDING_SIZE), np.float32)
+        sources = gather_records(messages, edges.partners)
+        indices = np.arange(len(sources)).astype(np.uint32)
+        inputs = np.empty((len(weights.edge_encoder), len(sources) + PADDING_SIZE), np.float32)
         write_edge_inputs(
-            nodes[start:stop], tables.node_keys, block, edges, messages, partners, inputs
+            nodes[start:stop], tables.node_keys, block, edges, sources, indices, inputs
         )
-        _pool_messages(weights, edges.offsets, partners, inputs, messages, combined)
+        _pool_messages(edges.offsets, _compute_edge_messages(weights, sources, inputs), combined)
         for row in range(start, stop):
             simd.store(combined, (row - start, 0), _load_hidden(codes, (row, 4)) * scales[row, 0])
         _apply_hidden_layer(combined[: stop - start], weights.update, values)
@@ -172,27 +172,50 @@ def score_nodes(
 
 
 @compile_kernel
-def _pool_messages(
-    weights: Weights,
-    offsets: Int64Array,
-    partners: UInt32Array,
-    edge_inputs: Float32Array,
-    messages: UInt32Array,
-    combined: Float32Array,
-) -> None:
-    """Write each segment's compressed sum and maximum after the hidden columns of `combined`."""
-    scales, codes = messages.view(np.float32), messages.view(np.int8)
+def _compute_edge_messages(
+    weights: Weights, sources: UInt32Array, edge_inputs: Float32Array
+) -> Float32Array:
+    """Return the message of each edge before its ReLU, from its partner's record in `sources`."""
+    scales, codes = sources.view(np.float32), sources.view(np.int8)
     matrix, tag_count = weights.edge_encoder, SET_COUNT * len(weights.classifier)
+    messages, inputs = np.empty((len(sources), MESSAGE_SIZE), np.float32), edge_inputs.T
+    for first in range(0, len(sources), 6):
+        rows = _clip_rows(first, len(sources) - 1)
+        for tile in range(0, MESSAGE_SIZE, _MESSAGE_TILE_SIZE):
+            a, b, c = _decode_messages(scales, codes, rows[:3], tag_count, tile)
+            d, e, f = _decode_messages(scales, codes, rows[3:], tag_count, tile)
+            for column in range(np.uint64(0), np.uint64(len(matrix))):
+                weight = _load_message_tile(matrix, (column, np.uint64(tile)))
+                a, b, c = _add_products(weight, inputs, rows[:3], column, (a, b, c))
+                d, e, f = _add_products(weight, inputs, rows[3:], column, (d, e, f))
+            _store_rows(messages, rows[:3], tile, (a, b, c))
+            _store_rows(messages, rows[3:], tile, (d, e, f))
+    return messages
+
+
+@compile_inline_kernel
+def _decode_messages(
+    scales: Float32Array,
+    codes: NDArray[np.int8],
+    rows: tuple[np.uint64, ...],
+    tag_count: int,
+    tile: int,
+) -> tuple[Vector, Vector, Vector]:
+    column, scale_column = np.uint64(4 * tag_count + 4 + tile), np.uint64(tag_count)
+    return (
+        _load_message_tile(codes, (rows[0], column)) * scales[rows[0], scale_column],
+        _load_message_tile(codes, (rows[1], column)) * scales[rows[1], scale_column],
+        _load_message_tile(codes, (rows[2], column)) * scales[rows[2], scale_column],
+    )
+
+
+@compile_kernel
+def _pool_messages(offsets: Int64Array, messages: Float32Array, combined: Float32Array) -> None:
+    """Write each segment's compressed sum and maximum after the hidden columns of `combined`."""
     for segment in range(len(offsets) - 1):
         sums = maxima = _broadcast_message(0.0)
         for edge in range(np.uint64(offsets[segment]), np.uint64(offsets[segment + 1])):
-            partner = partners[edge]
-            scale = scales[partner, np.uint64(tag_count)]
-            message = _load_message(codes, (partner, 4 * tag_count + 4)) * scale
-            for row in range(np.uint64(0), np.uint64(len(matrix))):
-                weight = _load_message(matrix, (row, 0))
-                message = multiply_add(weight, edge_inputs[row, edge], message)
-            message = simd.maximum(0, message)
+            message = simd.maximum(0, _load_message(messages, (edge, 0)))
             sums, maxima = sums + message, simd.maximum(maxima, message)
         column = _HIDDEN_SIZE + MESSAGE_SIZE * (segment & 1)
         simd.store(combined, (segment >> 1, column), _compute_log1p(sums))
@@ -214,17 +237,36 @@ def _compute_log1p(values: Vector) -> Vector:
 @compile_kernel
 def _apply_hidden_layer(inputs: Float32Array, layer: Float32Array, states: Float32Array) -> None:
     """Write the layer's ReLU to the hidden columns of `states`."""
-    last = len(inputs) - 1
+    last, groups = len(inputs) - 1, _list_nonzero_groups(inputs)
     for tile in range(0, _HIDDEN_SIZE, _TILE_SIZE):
         for first in range(0, len(inputs), 6):
             a = b = c = d = e = f = _load_tile(layer, (inputs.shape[1], np.uint64(tile)))
             rows = _clip_rows(first, last)
-            for column in range(np.uint64(0), np.uint64(inputs.shape[1])):
-                weight = _load_tile(layer, (column, np.uint64(tile)))
-                a, b, c = _add_products(weight, inputs, rows[:3], column, (a, b, c))
-                d, e, f = _add_products(weight, inputs, rows[3:], column, (d, e, f))
+            for group in range(len(groups)):
+                for column in range(groups[group, 0], groups[group, 1]):
+                    weight = _load_tile(layer, (column, np.uint64(tile)))
+                    a, b, c = _add_products(weight, inputs, rows[:3], column, (a, b, c))
+                    d, e, f = _add_products(weight, inputs, rows[3:], column, (d, e, f))
             for index, sums in enumerate((a, b, c, d, e, f)):
                 simd.store(states, (rows[index], MESSAGE_SIZE + tile), simd.maximum(0, sums))
+
+
+@compile_kernel
+def _list_nonzero_groups(inputs: Float32Array) -> UInt64Array:
+    """Return [group, (start, stop)] of the columns. An external node's features are all 0."""
+    words, width, count = inputs.view(np.int32), inputs.shape[1], 0
+    groups = np.empty((width // simd.LANE_COUNT + 1, 2), np.uint64)
+    for start in range(0, width, simd.LANE_COUNT):
+        for row in range(len(words)):
+            if (
+                simd.count_true_lanes(simd.load(words, (row, start), width - start) == 0)
+                < simd.LANE_COUNT
+            ):
+                if count == 0 or groups[count - 1, 1] != start:
+                    groups[count, 0], count = start, count + 1
+                groups[count - 1, 1] = min(start + simd.LANE_COUNT, width)
+                break
+    return groups[:count]
 
 
 @compile_kernel
@@ -240,8 +282,20 @@ def _project_states(states: Float32Array, layer: Float32Array) -> None:
                 column = np.uint64(MESSAGE_SIZE + index)
                 a, b, c = _add_products(weight, states, rows[:3], column, (a, b, c))
                 d, e, f = _add_products(weight, states, rows[3:], column, (d, e, f))
-            for index, sums in enumerate((a, b, c, d, e, f)):
-                simd.store(states, (rows[index], tile), sums)
+            _store_rows(states, rows[:3], tile, (a, b, c))
+            _store_rows(states, rows[3:], tile, (d, e, f))
+
+
+@compile_inline_kernel
+def _store_rows(
+    output: Float32Array,
+    rows: tuple[np.uint64, ...],
+    column: int,
+    sums: tuple[Vector, Vector, Vector],
+) -> None:
+    simd.store(output, (rows[0], np.uint64(column)), sums[0])
+    simd.store(output, (rows[1], np.uint64(column)), sums[1])
+    simd.store(output, (rows[2], np.uint64(column)), sums[2])
 
 
 @compile_inline_kernel

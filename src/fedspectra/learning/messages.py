@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 import numpy as np
 import torch
+from numpy.typing import NDArray
 
 from fedspectra.arrays import Float32Array, UInt32Array
 from fedspectra.graph.index.node_set import list_distinct_nodes
@@ -29,17 +30,23 @@ _SPARE_NODE_SHARE = 1 / 8
 """Room for new nodes. It takes no memory until they arrive."""
 _MAX_REFRESHED_NODE_COUNT = 1 << 15
 """Encoding this many nodes takes about 0.1 CPU-seconds."""
-_WORD_SIZE = 4
+_WORD_SIZE, _REVISION_SIZE = 4, 2
+_PARTNER_BYTES = _WORD_SIZE * PARTNER_WORD_COUNT
+_MAX_REVISION = 0xFFFF
+_OPTIONAL_MEMORY_FACTOR = 2
+"""What only saves time takes at most half of the spare memory. Other commands need the rest."""
+
+Revisions = NDArray[np.uint16]
 
 
 class KeptMessages(NamedTuple):
     """Each node's message record, which is valid unless its revision is 0. Both may be empty."""
 
     records: UInt32Array
-    revisions: UInt32Array
+    revisions: Revisions
 
 
-NO_MESSAGES = KeptMessages(np.empty((0, 0), np.uint32), np.empty(0, np.uint32))
+NO_MESSAGES = KeptMessages(np.empty((0, 0), np.uint32), np.empty(0, np.uint16))
 
 
 class Targets(NamedTuple):
@@ -71,16 +78,18 @@ class MessageTable:
         self._tag_count = get_evidence_size(builder.shape.class_count)
         word_count = allocate_state_records(0, self._source_size, self._tag_count).shape[1]
 
-        def get_capacity(words_per_node: int) -> int:
-            has_memory = graph.has_spare_memory(_WORD_SIZE * words_per_node * graph.node_count)
-            is_kept = has_memory and network.hop_count == 1
+        def get_capacity(bytes_per_node: int) -> int:
+            is_kept = network.hop_count == 1 and graph.has_spare_memory(
+                bytes_per_node * graph.node_count
+            )
             return int((1 + _SPARE_NODE_SHARE) * graph.node_count) + 1 if is_kept else 0
 
-        self._messages = allocate_records(get_capacity(word_count + 1), word_count)
-        self._revisions = np.zeros(len(self._messages), np.uint32)
+        self._message_bytes = _WORD_SIZE * word_count + _REVISION_SIZE
+        self._messages = allocate_records(get_capacity(self._message_bytes), word_count)
+        self._revisions = np.zeros(len(self._messages), np.uint16)
         """Of each node's message, or 0 if it has none. The last row receives unused messages."""
-        capacity = get_capacity(word_count + 1 + PARTNER_WORD_COUNT)
-        self._partner_records = allocate_records(capacity, PARTNER_WORD_COUNT)
+        capacity = get_capacity(self._message_bytes + _PARTNER_BYTES)
+        self._partner_records = np.zeros((capacity, PARTNER_WORD_COUNT), np.uint32)
         self._described_count = 0
         while not is_deferred and not self.has_partner_records:
             self.fill_partner_records(lambda: False)
@@ -94,18 +103,25 @@ class MessageTable:
     def keeps_messages(self) -> bool:
         return len(self._messages) > 0
 
-    def has_room_for_successor(self, byte_count: int = 0) -> bool:
-        """Return whether two tables, the partner records of one and `byte_count` more bytes fit."""
-        word_count = 2 * (self._messages.shape[1] + 1) + PARTNER_WORD_COUNT
-        graph = self._builder.graph
-        return self.keeps_messages and graph.has_spare_memory(
-            _WORD_SIZE * word_count * graph.node_count + byte_count
-        )
+    def has_room_for_successor(self) -> bool:
+        """Return whether two tables fit, if only one of them has partner records."""
+        return self._has_room(optional_bytes=0)
+
+    def has_room_for_cache(self, byte_count: int) -> bool:
+        """Return whether `byte_count` bytes may be used beside two tables with partner records."""
+        return self._has_room(_PARTNER_BYTES * self._builder.graph.node_count + byte_count)
 
     def make_room_for_successor(self) -> None:
         """Free the partner records if another table needs their memory. That slows encoding."""
-        if not self.has_room_for_successor(self._partner_records.nbytes):
+        if not self.has_room_for_cache(0):
             self.free_partner_records()
+
+    def _has_room(self, optional_bytes: int) -> bool:
+        graph = self._builder.graph
+        required_bytes = (2 * self._message_bytes + _PARTNER_BYTES) * graph.node_count
+        return self.keeps_messages and graph.has_spare_memory(
+            required_bytes + _OPTIONAL_MEMORY_FACTOR * optional_bytes
+        )
 
     def free_partner_records(self) -> None:
         self._partner_records = self._partner_records[:0].copy()
@@ -129,7 +145,8 @@ class MessageTable:
         It must have the same epoch, and a graph that keeps the node indices of the present one.
         `changed_nodes` are the new nodes, and those with other transfers, features or labels.
         """
-        if predictor.builder.graph.node_count >= len(self._messages) > 0:
+        is_full = predictor.builder.graph.node_count >= len(self._messages)
+        if self.keeps_messages and (is_full or self.revision == _MAX_REVISION):
             return False
         self.predictor, self._builder = predictor, predictor.builder
         self.revision += 1
@@ -279,7 +296,7 @@ def visit_nodes(
 
 
 @compile_kernel
-def _select_outdated(nodes: UInt32Array, revisions: UInt32Array, min_revision: int) -> UInt32Array:
+def _select_outdated(nodes: UInt32Array, revisions: Revisions, min_revision: int) -> UInt32Array:
     """Return those of `nodes` whose revision is below `min_revision`."""
     outdated, count = np.empty(len(nodes), np.uint32), 0
     for index, node in enumerate(nodes):

@@ -43,7 +43,7 @@ def limit_memory(bank, monkeypatch, spare_bytes_per_node):
     monkeypatch.setattr(memory_limit, "read_memory_limit", lambda: limit)
 
 
-@pytest.mark.parametrize("spare_bytes_per_node", [230, 400, 2000])
+@pytest.mark.parametrize("spare_bytes_per_node", [180, 500, 2000])
 def test_each_part_has_the_exact_scores_of_its_version_throughout_the_change(
     bank, monkeypatch, spare_bytes_per_node
 ):
@@ -66,7 +66,7 @@ def test_each_part_has_the_exact_scores_of_its_version_throughout_the_change(
 @pytest.mark.parametrize("cause", ["version", "part"])
 @pytest.mark.parametrize(
     ("spare_bytes_per_node", "min_share", "max_share"),
-    [(200, 1, 1), (450, 0.2, 0.8), (2000, 0, 0)],
+    [(180, 1, 1), (500, 0.2, 0.8), (2000, 0, 0)],
 )
 def test_second_sweep_samples_only_the_accounts_that_the_first_could_not_keep(
     bank, monkeypatch, cause, spare_bytes_per_node, min_share, max_share

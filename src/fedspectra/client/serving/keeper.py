@@ -23,8 +23,9 @@ from fedspectra.learning.messages import MessageTable
 from fedspectra.learning.payments import PaymentPredictor
 
 _MIN_NODE_COUNT = 1 << 19
-_BYTES_PER_NODE = 372 + 200
-"""The tables of the client's live scores, and two more of messages and one of partner records."""
+_BYTES_PER_NODE = 3 * 176
+"""Two tables of messages and one of partner records, here and in the client, which also takes half
+of the memory beyond its own."""
 _STEP_NODE_COUNT, _STEP_SECONDS = 1 << 16, 0.1
 _CORE_SHARE = 1 / 4
 _MAX_TABLE_AGE = 600.0

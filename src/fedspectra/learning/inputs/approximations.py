@@ -18,6 +18,8 @@ from fedspectra.kernels.simd import (
 
 _BITS_OF_ONE = np.int32(127 << 23)
 _MANTISSA_UNIT = np.float32(2.0**-23)
+_COUNT_SCALE = np.float32(1 / 3)
+_PACKED_BITS = np.int32(~0xFF)
 
 
 @compile_inline_kernel
@@ -29,7 +31,19 @@ def approximate_log2(value: Vector) -> Vector:
 @compile_inline_kernel
 def encode_count(count: Vector) -> Vector:
     """Return a logarithm of `count` that is 0 at 0 and 1 at 7."""
-    return approximate_log2(1 + count) * np.float32(1 / 3)
+    return approximate_log2(1 + count) * _COUNT_SCALE
+
+
+@compile_inline_kernel
+def pack_count(count: Vector) -> Vector:
+    """Return `count` in the upper 24 bits of a word: exactly below 65,536, else within 0.004%."""
+    return view_as_integer(to_float(1 + count)) & _PACKED_BITS
+
+
+@compile_inline_kernel
+def encode_packed_count(word: Vector) -> Vector:
+    """Return the `encode_count` of a result of `pack_count`. It ignores the lowest byte."""
+    return to_float((word & _PACKED_BITS) - _BITS_OF_ONE) * (_MANTISSA_UNIT * _COUNT_SCALE)
 
 
 @compile_inline_kernel

@@ -10,7 +10,6 @@ from numpy.typing import NDArray
 from fedspectra.arrays import UInt32Array
 from fedspectra.graph.version import Graph
 from fedspectra.kernels.compilation import view_read_only
-from fedspectra.kernels.gather import allocate_records
 from fedspectra.kernels.threads import run_in_parallel
 from fedspectra.learning.bank_labels import Labels, read_bank_labels
 from fedspectra.learning.inputs.cutoff import count_degrees_until, estimate_degrees_until
@@ -150,8 +149,8 @@ class InputBuilder:
         return builder
 
     def create_partner_table(self) -> NDArray[np.uint32]:
-        """Return what each node contributes to the inputs of its partners, in one cache line."""
-        records = allocate_records(self.graph.node_count, PARTNER_WORD_COUNT)
+        """Return what each node contributes to the inputs of its partners."""
+        records = np.empty((self.graph.node_count, PARTNER_WORD_COUNT), np.uint32)
 
         def write_records(start: int, stop: int) -> None:
             nodes = np.arange(start, stop, dtype=np.uint32)

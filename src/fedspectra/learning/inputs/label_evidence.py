@@ -29,9 +29,9 @@ def get_evidence_size(class_count: int) -> int:
 
 
 @compile_inline_kernel
-def get_account_bit(key: np.uint64) -> np.uint32:
-    """Return the bit that the account with the node `key` sets in a label set."""
-    return np.uint32(1 << (np.int64(key >> np.uint64(16)) & 31))
+def get_bit_index(key: np.uint64) -> np.int64:
+    """Return which bit of a label set the account with the node `key` sets."""
+    return np.int64(key >> np.uint64(16)) & 31
 
 
 @compile_kernel
@@ -52,7 +52,7 @@ def write_edge_inputs(
     output = edge_inputs[EDGE_STATISTIC_COUNT:]
     bits = output.view(np.uint32)
     for index, target in enumerate(targets):
-        other_bits = ~get_account_bit(node_keys[target])
+        other_bits = ~np.uint32(1 << get_bit_index(node_keys[target]))
         for edge in range(
             np.uint64(edges.offsets[2 * index]), np.uint64(edges.offsets[2 * index + 2])
         ):

@@ -8,8 +8,9 @@ from numpy.typing import NDArray
 from fedspectra.arrays import Float32Array, UInt32Array, UInt64Array
 from fedspectra.kernels import simd
 from fedspectra.kernels.compilation import compile_inline_kernel, compile_kernel
+from fedspectra.kernels.gather import gather_records
 from fedspectra.kernels.memory import PREFETCH_BURST, prefetch_burst
-from fedspectra.learning.inputs.approximations import encode_count
+from fedspectra.learning.inputs.approximations import encode_count, encode_packed_count, pack_count
 from fedspectra.learning.inputs.features import (
     FeatureEncoder,
     broadcast,
@@ -18,7 +19,7 @@ from fedspectra.learning.inputs.features import (
     load,
     prefetch_features,
 )
-from fedspectra.learning.inputs.label_evidence import OWN_SET, SET_COUNT, LabelSets, get_account_bit
+from fedspectra.learning.inputs.label_evidence import OWN_SET, SET_COUNT, LabelSets, get_bit_index
 from fedspectra.learning.inputs.sampling import TransferSample, merge_partners, slice_sample
 from fedspectra.learning.inputs.selection import FANOUT
 from fedspectra.learning.inputs.transfer_statistics import (
@@ -35,9 +36,11 @@ CONTEXT_SIZE = 2
 LINK_STATISTIC_COUNT = 3
 BLOCK_SIZE = 128
 """Nodes whose inputs and edges fit the L2 cache."""
-PARTNER_WORD_COUNT = 16
-# A partner record is one cache line: the int8 sketch, then these words. The first four are float32.
-_SCALE, _IS_ACCOUNT, _DEGREES, _FIRST_SET, _LABEL_BIT = 8, 9, 10, 12, 13
+PARTNER_WORD_COUNT = 11
+# A partner record has the int8 sketch, its float32 scale, and two degrees from `pack_count`.
+_SCALE, _OUT_DEGREE, _IN_DEGREE = 8, 9, 10
+# The first degree's spare byte has the class. The second's has these fields.
+_BIT_INDEX_MASK, _IS_LABELLED_SHIFT, _IS_ACCOUNT_SHIFT = 31, 5, 6
 
 
 class NodeTables(NamedTuple):
@@ -58,9 +61,9 @@ class NodeTables(NamedTuple):
 
 
 @compile_inline_kernel
-def _encode_degree(tables: NodeTables, node: np.uint32, direction: int) -> np.float32:
+def _estimate_degree(tables: NodeTables, node: np.uint32, direction: int) -> np.int64:
     degree = tables.degrees[direction][node] * tables.degree_factor + tables.degree_offset
-    return np.float32(encode_count(np.int64(degree + 0.5)))
+    return np.int64(degree + 0.5)
 
 
 @compile_kernel
@@ -88,46 +91,46 @@ def describe_partners(tables: NodeTables, nodes: UInt32Array, records: UInt32Arr
             sketch = compute_sketch(tables.encoder, row)
             values[index, _SCALE] = scale = compute_scale(simd.absolute(sketch))
             simd.store(codes, (index, 0), quantize_values(sketch, scale))
-            values[index, _IS_ACCOUNT] = row >= 0
-            values[index, _DEGREES] = _encode_degree(tables, nodes[index], 0)
-            values[index, _DEGREES + 1] = _encode_degree(tables, nodes[index], 1)
-            label = tables.labels[row] if row >= 0 else -1
-            records[index, _FIRST_SET] = max(label, 0) * SET_COUNT
-            bit = get_account_bit(tables.node_keys[nodes[index]])
-            records[index, _LABEL_BIT] = bit * (label >= 0)
+            node, label = nodes[index], tables.labels[row] if row >= 0 else -1
+            flags = (label >= 0) << _IS_LABELLED_SHIFT | (row >= 0) << _IS_ACCOUNT_SHIFT
+            flags |= get_bit_index(tables.node_keys[node])
+            records[index, _OUT_DEGREE] = pack_count(_estimate_degree(tables, node, 0)) | max(
+                label, 0
+            )
+            records[index, _IN_DEGREE] = pack_count(_estimate_degree(tables, node, 1)) | flags
 
 
 @compile_kernel
 def _summarize_partners(
     offsets: NDArray[np.int64],
     records: UInt32Array,
-    indices: UInt32Array,
     sketch_size: int,
     inputs: Float32Array,
     label_sets: LabelSets,
 ) -> None:
-    """Write the inputs that depend on `records[indices]`, which has a partner per edge."""
+    """Write the inputs that depend on `records`, which has a partner per edge."""
     values, codes = records.view(np.float32), records.view(np.int8)
     first_sketch = inputs.shape[1] - NODE_STATISTIC_COUNT - CONTEXT_SIZE - 2 * sketch_size
-    prefetched_count = 0
     for segment in range(len(offsets) - 1):
         start, stop = offsets[segment], offsets[segment + 1]
         if start == stop:
             continue
-        if stop > prefetched_count:
-            prefetch_burst(records, indices, prefetched_count)
-            prefetched_count += PREFETCH_BURST
         node, direction = np.uint64(segment >> 1), np.uint32(segment & 1)
         sketch = broadcast(0.0)
-        account_count = out_degree_sum = in_degree_sum = max_degree = np.float32(0)
+        account_count = np.int64(0)
+        out_degree_sum = in_degree_sum = max_degree = np.float32(0)
         for edge in range(np.uint64(start), np.uint64(stop)):
-            index = indices[edge]
-            sketch = simd.multiply_add(load(codes, (index, 0)), values[index, _SCALE], sketch)
-            account_count += values[index, _IS_ACCOUNT]
-            out_degree_sum += values[index, _DEGREES]
-            in_degree_sum += values[index, _DEGREES + 1]
-            max_degree = simd.maximum(max_degree, values[index, _DEGREES + 1 - direction])
-            label_sets[node, records[index, _FIRST_SET] + direction] |= records[index, _LABEL_BIT]
+            sketch = simd.multiply_add(load(codes, (edge, 0)), values[edge, _SCALE], sketch)
+            out_word, in_word = (
+                np.int64(records[edge, _OUT_DEGREE]),
+                np.int64(records[edge, _IN_DEGREE]),
+            )
+            out_degree, in_degree = encode_packed_count(out_word), encode_packed_count(in_word)
+            account_count += in_word >> _IS_ACCOUNT_SHIFT & 1
+            out_degree_sum, in_degree_sum = out_degree_sum + out_degree, in_degree_sum + in_degree
+            max_degree = simd.maximum(max_degree, out_degree if direction else in_degree)
+            bit = (in_word >> _IS_LABELLED_SHIFT & 1) << (in_word & _BIT_INDEX_MASK)
+            label_sets[node, np.uint64((out_word & 0xFF) * SET_COUNT + direction)] |= bit
         sketch = sketch * (1 / simd.maximum(account_count, 1))
         simd.store(inputs, (node, first_sketch + direction * sketch_size), sketch, sketch_size)
         column, per_edge = get_segment_column(inputs, segment) + PARTNER_COLUMN, 1 / (stop - start)
@@ -183,21 +186,20 @@ def _write_block(
     encode_accounts(tables.encoder, rows, inputs)
     edges = merge_partners(sample)
     summarize_nodes(sample, edges, inputs)
-    records, indices = tables.partner_records, edges.partners
-    if len(records) == 0:
-        records = np.empty((len(indices), PARTNER_WORD_COUNT), np.uint32)
-        describe_partners(tables, indices, records)
-        for edge in range(len(indices)):
-            indices[edge] = edge
+    if len(tables.partner_records):
+        records = gather_records(tables.partner_records, edges.partners)
+    else:
+        records = np.empty((len(edges.partners), PARTNER_WORD_COUNT), np.uint32)
+        describe_partners(tables, edges.partners, records)
     sketch_size = min(len(tables.encoder.columns), MAX_SKETCH_SIZE)
-    _summarize_partners(edges.offsets, records, indices, sketch_size, inputs, label_sets)
+    _summarize_partners(edges.offsets, records, sketch_size, inputs, label_sets)
     context_column = inputs.shape[1] - NODE_STATISTIC_COUNT - CONTEXT_SIZE
     for index, row in enumerate(rows):
         inputs[index, context_column] = row < 0
         inputs[index, context_column + 1] = tables.amount_level
         for direction in range(2):
             column = get_segment_column(inputs, direction) + DEGREE_COLUMN
-            inputs[index, column] = _encode_degree(tables, nodes[index], direction)
+            inputs[index, column] = encode_count(_estimate_degree(tables, nodes[index], direction))
             count = sample.offsets[index + 1, direction] - sample.offsets[index, direction]
             if max(count, tables.degrees[direction][nodes[index]]) < FANOUT:
                 inputs[index, column] = encode_count(count)  # Exact under a simulated fault too.

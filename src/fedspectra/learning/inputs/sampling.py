@@ -14,11 +14,13 @@ from fedspectra.graph.transfers import Column, Direction, Neighborhoods
 from fedspectra.graph.version import Graph
 from fedspectra.kernels.compilation import compile_inline_kernel, compile_kernel, view_read_only
 from fedspectra.kernels.gather import gather_rows
-from fedspectra.kernels.simd import count_true_lanes
+from fedspectra.kernels.simd import Vector, count_true_lanes, find_true_lane, load_like
 from fedspectra.learning.inputs.cutoff import select_transfers_until
 from fedspectra.learning.inputs.selection import (
     FANOUT,
+    SHORT_LANE_COUNT,
     get_lane_indices,
+    get_short_lane_indices,
     load,
     replace_positions,
     select_positions,
@@ -245,10 +247,25 @@ def merge_partners(sample: TransferSample) -> Edges:
     offsets[0] = edge_count = 0
     for segment in range(len(offsets) - 1):
         start, count = get_transfer_range(sample, segment)
-        lanes, partners = get_lane_indices(), load(sample.partners, start, count)
-        for lane in range(count):
-            partner = sample.partners[np.uint64(start + lane)]
-            distinct[np.uint64(edge_count)] = partner
-            edge_count += count_true_lanes((partners == partner) & (lanes < lane)) == 0
+        if count > SHORT_LANE_COUNT:
+            edge_count = _append_distinct(
+                sample, start, count, get_lane_indices(), distinct, edge_count
+            )
+        else:
+            edge_count = _append_distinct(
+                sample, start, count, get_short_lane_indices(), distinct, edge_count
+            )
         offsets[segment + 1] = edge_count
     return Edges(offsets, distinct[:edge_count])
+
+
+@compile_inline_kernel
+def _append_distinct(
+    sample: TransferSample, start: int, count: int, lanes: Vector, distinct: UInt32Array, end: int
+) -> int:
+    """Write the distinct partners of `count` transfers to `distinct[end:]`; return the new end."""
+    partners = load_like(sample.partners, np.uint64(start), count, lanes)
+    for lane in range(count):
+        distinct[np.uint64(end)] = partner = sample.partners[np.uint64(start + lane)]
+        end += find_true_lane(partners == partner) == lane
+    return end

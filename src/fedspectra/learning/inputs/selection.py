@@ -17,6 +17,9 @@ LATEST_COUNT = 8
 """The last transfers in row order, which are always sampled (journal/transfer-sample.md)."""
 # A vector has a lane for each sampled transfer of one node and direction.
 load, broadcast, get_lane_indices = define_vectors(FANOUT)
+SHORT_LANE_COUNT = 16
+"""Most segments fit this narrower vector, which halves their arithmetic."""
+_, _, get_short_lane_indices = define_vectors(SHORT_LANE_COUNT)
 _RESERVOIR_SIZE = FANOUT - LATEST_COUNT
 _REPLACEMENT_STRIDE = 7
 """It has no common factor with `_RESERVOIR_SIZE`."""

@@ -14,7 +14,12 @@ from fedspectra.kernels.compilation import compile_inline_kernel, compile_kernel
 from fedspectra.kernels.simd import Vector, broadcast_like, load_like, store, where
 from fedspectra.learning.inputs.approximations import approximate_log2, encode_count
 from fedspectra.learning.inputs.sampling import Edges, TransferSample, get_transfer_range
-from fedspectra.learning.inputs.selection import FANOUT, get_lane_indices
+from fedspectra.learning.inputs.selection import (
+    FANOUT,
+    SHORT_LANE_COUNT,
+    get_lane_indices,
+    get_short_lane_indices,
+)
 from fedspectra.learning.inputs.transfer_codes import AMOUNT_BIT_COUNT, decode_amounts, decode_times
 
 SEGMENT_STATISTIC_COUNT = 25
@@ -24,9 +29,6 @@ DEGREE_COLUMN, PARTNER_COLUMN = 0, 6
 """Among a segment's statistics, the node's degree and the first of four about its partners."""
 _AMOUNT_SCALE = np.float32(0.4)
 _BURST_DURATION = np.float32(0.03)
-_SHORT_LANE_COUNT = 16
-"""Most segments fit this narrower vector, which halves their arithmetic."""
-_, _, _get_short_lane_indices = simd.define_vectors(_SHORT_LANE_COUNT)
 
 
 class _Transfers(NamedTuple):
@@ -109,10 +111,10 @@ def summarize_nodes(sample: TransferSample, edges: Edges, output: Float32Array) 
     """
     for segment in range(len(edges.offsets) - 1):
         _, count = get_transfer_range(sample, segment)
-        if count > _SHORT_LANE_COUNT:
+        if count > SHORT_LANE_COUNT:
             _summarize_segment(sample, edges, segment, get_lane_indices(), output)
         elif count:
-            _summarize_segment(sample, edges, segment, _get_short_lane_indices(), output)
+            _summarize_segment(sample, edges, segment, get_short_lane_indices(), output)
 
 
 @compile_inline_kernel
@@ -187,10 +189,10 @@ def summarize_edges(sample: TransferSample, edges: Edges, output: Float32Array) 
     values = np.empty((5, FANOUT), np.float32)
     for segment in range(len(edges.offsets) - 1):
         _, count = get_transfer_range(sample, segment)
-        if count > _SHORT_LANE_COUNT:
+        if count > SHORT_LANE_COUNT:
             _summarize_partners(sample, edges, segment, get_lane_indices(), values, output)
         elif count:
-            _summarize_partners(sample, edges, segment, _get_short_lane_indices(), values, output)
+            _summarize_partners(sample, edges, segment, get_short_lane_indices(), values, output)
 
 
 @compile_inline_kernel
