@@ -45,7 +45,8 @@ class RecordingParticipant(Participant):
         items = [Item(format_client_id(each), content) for each in recipients]
         for batch in ([], items) if items else ([],):
             with contextlib.suppress(UnavailableError):
-                reply = await self.post_to_mailbox(MailboxRequest(cursor=self._cursor, items=batch))
+                request = MailboxRequest(cursor=self._cursor, items=batch, reads="prompt")
+                reply = await self.post_to_mailbox(request)
                 assert all(each.content == _create_envelope(each.bank) for each in reply.items)
                 self._cursor, is_active = reply.cursor, is_active or reply.items or reply.members
         return bool(is_active)

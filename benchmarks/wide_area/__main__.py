@@ -34,7 +34,7 @@ _MAX_KEEPALIVE_SHARE = 0.6
 _PERCENTILES = (50, 90, 100)
 
 
-def parse_options() -> argparse.Namespace:
+def create_parser() -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(description=__doc__)
     add = parser.add_argument
     add("--quick", action="store_true", help="2 rounds, not 5")
@@ -49,11 +49,15 @@ def parse_options() -> argparse.Namespace:
     add("--mailbox", action="store_true", help="add the reconciliation traffic")
     add("--reports", type=Path, help="keeps the recorded reports for later runs")
     add("--data-directory", type=Path, default=tempfile.gettempdir(), help="for the replicas")
-    return parser.parse_args()
+    return parser
 
 
 def start_processes(
-    stack: contextlib.ExitStack, options: argparse.Namespace, directory: Path, reports: bytes
+    stack: contextlib.ExitStack,
+    options: argparse.Namespace,
+    directory: Path,
+    reports: bytes,
+    module: str = "benchmarks.consortium.client_process",
 ) -> list:
     """Start a replica and a third of the banks in each site, until `stack` closes."""
     sites = range(len(ROUND_TRIPS))
@@ -82,7 +86,7 @@ def start_processes(
         started.append(start_module(host, name, "fedspectra", "coordinator", *arguments))
     count = len(sites) * max(len(processes.CORES) // 8, 1)
     for index in range(count):
-        host, module = banks[index % len(sites)], "benchmarks.consortium.client_process"
+        host = banks[index % len(sites)]
         indices = range(index, options.banks, count)
         started.append(start_module(host, "banks", module, directory, *indices))
     return started
@@ -128,13 +132,18 @@ def print_steps(directory: Path, starts: list[float], interval: float) -> None:
         print(f"{key:34}{len(values) / len(starts):6.0f} {cells}")
 
 
-def main() -> None:
-    options = parse_options()
+def enter_namespace() -> None:
+    """Restart this program in a network namespace of its own, unless it is in one."""
     if not os.environ.get(_NAMESPACE_VARIABLE):
         command = ["unshare", "--net", "sh", "-c", 'ip link set lo up; exec "$@"', "-"]
         command += [sys.executable, *sys.orig_argv[1:]]
         os.execvpe("unshare", command, os.environ | {_NAMESPACE_VARIABLE: "1"})
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+
+
+def main() -> None:
+    options = create_parser().parse_args()
+    enter_namespace()
     workload = create_workload(options)
     versions = workload.measured_versions
     reports = extend_reports(load_reports(options.reports), versions[-1] + 3)

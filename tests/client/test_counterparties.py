@@ -12,7 +12,13 @@ from fedspectra.graph.transfers import TransferPart
 from fedspectra.pki.authority import Authority
 from fedspectra.protocol.errors import UnavailableError
 from fedspectra.protocol.evidence import Evidence, Interval
-from fedspectra.protocol.mailbox import UNREACHABLE_NOTE, Item, MailboxCursor, MailboxReply
+from fedspectra.protocol.mailbox import (
+    UNREACHABLE_NOTE,
+    BulkItem,
+    Item,
+    MailboxCursor,
+    MailboxReply,
+)
 from fedspectra.protocol.wire import RejectedError
 from fedspectra.reconciliation.daily_scorer import DailyMemory
 from fedspectra.reconciliation.reconciler import Findings
@@ -29,7 +35,7 @@ async def run_worker(directory, monkeypatch, post_to_mailbox):
         return function()
 
     session = SimpleNamespace(
-        exchange_items=lambda pinned, replies, is_final: (
+        exchange_items=lambda pinned, replies, is_final, waiting_names: (
             [Item("b", b"rows")],
             Findings(EVIDENCE) if is_final else None,
         ),
@@ -41,7 +47,11 @@ async def run_worker(directory, monkeypatch, post_to_mailbox):
     monkeypatch.setattr(counterparties, "PeerSession", lambda *_: session)
     config = SimpleNamespace(kit_directory=directory, state_directory=directory, matching=True)
     worker = counterparties.CounterpartyWorker(config, SimpleNamespace(run_step=run_step))
-    participant = SimpleNamespace(client_id="a", post_to_mailbox=post_to_mailbox)
+    participant = SimpleNamespace(
+        client_id="a",
+        post_to_mailbox=post_to_mailbox,
+        post_in_background=lambda replica, request: post_to_mailbox(request),
+    )
     async with asyncio.TaskGroup() as tasks:
         task = tasks.create_task(worker.run(participant))
         yield worker
@@ -121,3 +131,30 @@ async def test_takeover_by_the_other_client_starts_one_new_session(tmp_path, mon
             await run_round(worker, part_count, None)
             worker.observe_takeover("a:7")
     assert len(sessions) == cursors.count(MailboxCursor()) == 2
+
+
+async def test_start_of_a_pair_goes_on_between_rounds_and_polling_ends(tmp_path, monkeypatch):
+    replies, processed_items = [], []
+
+    async def post_to_mailbox(request):
+        return replies.pop() if replies else REPLY
+
+    def exchange_items(pinned, replies, is_final, waiting_names):
+        processed_items.extend(item for reply in replies for item in reply.items)
+        return [] if is_final else [BulkItem("b", b"key")], None
+
+    monkeypatch.setattr(counterparties, "_FIRST_POLL_DELAY", 0.02)
+    monkeypatch.setattr(counterparties, "_MAX_POLL_DELAY", 0.2)
+    async with run_worker(tmp_path, monkeypatch, post_to_mailbox) as worker:
+        worker._session.exchange_items = exchange_items
+        follow_mailbox, is_idle = worker._follow_mailbox, asyncio.Event()
+
+        async def follow_late_item(*arguments):
+            replies.append(MailboxReply(cursor=REPLY.cursor, items=[Item("b", b"late")]))
+            await follow_mailbox(*arguments)
+            is_idle.set()
+
+        worker._follow_mailbox = follow_late_item
+        await run_round(worker, 1, None)
+        await asyncio.wait_for(is_idle.wait(), 30)
+    assert processed_items == [Item("b", b"late")]

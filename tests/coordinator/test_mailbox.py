@@ -5,16 +5,17 @@ import pytest
 
 from fedspectra.coordinator import mailbox as mailbox_module
 from fedspectra.coordinator.mailbox import EXPIRY_SECONDS, Mailbox
+from fedspectra.coordinator.mailbox_forwarding import PEER_MAILBOX_PATH, PEER_MEMBERS_PATH
 from fedspectra.protocol.kit import Enrollment
 from fedspectra.protocol.mailbox import (
     MAILBOX_PATH,
-    MAX_ITEM_BYTES,
     Item,
     MailboxCursor,
     MailboxReply,
     MailboxRequest,
 )
 from tests.support.coordinator.cluster import run_cluster
+from tests.support.polling import wait_until
 
 
 class Banks:
@@ -25,14 +26,15 @@ class Banks:
         for name in "abc":
             self.send_request(name)
 
-    def send_request(self, name, *items, cursor=None, now=0):
-        request = MailboxRequest(cursor=cursor or MailboxCursor(), items=list(items))
+    def send_request(self, name, *items, cursor=None, now=0, **fields):
+        request = MailboxRequest(cursor=cursor or MailboxCursor(), items=list(items), **fields)
         return self.mailbox.handle_request(name, request, self.enrollments, now)
 
 
 def test_only_the_recipient_reads_an_item_until_it_acknowledges_it():
     banks = Banks()
-    banks.send_request("a", Item("b", b"1"), Item("d", b"2"), Item("unknown", b"3"))
+    reply = banks.send_request("a", Item("b", b"1"), Item("d", b"2"), Item("unknown", b"3"))
+    assert reply.refused == ["d"]
     for name in "acd":
         assert banks.send_request(name).items == []
     reply = banks.send_request("b")
@@ -108,76 +110,110 @@ def test_items_of_a_revoked_key_are_not_delivered_after_readmission():
     assert banks.send_request("a").items == [Item("b", b"new key")]
 
 
-def test_quota_capacity_and_expiry_bound_the_memory(monkeypatch):
-    banks, item = Banks(), Item("c", bytes(1000))
-    monkeypatch.setattr(mailbox_module, "SENDER_QUOTA_BYTES", 3 * item.byte_count)
-    monkeypatch.setattr(mailbox_module, "CAPACITY_BYTES", 5 * item.byte_count)
-    for name in "ab":
-        banks.send_request(name, *[item] * 9)
-    assert [each.bank for each in banks.send_request("c").items] == list("aaabb")
-    banks.send_request("a", item, now=EXPIRY_SECONDS)
-    assert banks.mailbox.byte_count == item.byte_count
+def create_crowded_banks(monkeypatch, capacity):
+    monkeypatch.setattr(mailbox_module, "BULK_CAPACITY_BYTES", capacity)
+    banks, names = Banks(), [f"bank-{index}" for index in range(60)]
+    banks.enrollments |= dict.fromkeys(names, Enrollment(1, ""))
+    banks.mailbox.add_members([*names, "not enrolled yet"], banks.enrollments)
+    return banks, names
 
 
-def test_long_queue_is_read_in_batches():
-    banks = Banks()
-    banks.send_request("a", *[Item("b", bytes(MAX_ITEM_BYTES))] * 3)
-    first = banks.send_request("b")
-    second = banks.send_request("b", cursor=first.cursor)
-    assert [(len(each.items), each.has_more) for each in (first, second)] == [(2, True), (1, False)]
-
-
-async def test_replicas_share_one_mailbox_and_replace_it_after_a_failure(tmp_path):
-    async with run_cluster(tmp_path, dict.fromkeys("abc", 100), replica_count=3) as cluster:
-
-        async def post_items(index, name, *items):
-            body = msgspec.msgpack.encode(MailboxRequest(items=list(items)))
-            response = await cluster.request_replica(index, name, "POST", MAILBOX_PATH, body)
-            if response.status != 200:
-                return response.status
-            return msgspec.msgpack.decode(response.body, type=MailboxReply).items
-
-        async def deliver_item(content):
-            async with asyncio.timeout(60):
-                while True:
-                    items = await post_items(1, "b")
-                    if items != 503 and Item("a", content) in items:
-                        return
-                    await post_items(0, "a", Item("b", content))
-                    await asyncio.sleep(0.05)
-
-        await deliver_item(b"first")
-        assert await post_items(2, "c") == []
-        assert await post_items(0, "operator") == 403
-        for path, body, status in ((MAILBOX_PATH, b"\xc1", 400), ("/peer/mailbox", b"\x80", 403)):
-            assert (await cluster.request_replica(2, "c", "POST", path, body)).status == status
-        await cluster.stop_replicas(2)
-        await deliver_item(b"second")
-        await cluster.revoke("b")
-        await cluster.replicas[1].synchronize()
-        assert await post_items(1, "b") == 403
-
-
-async def test_concurrent_requests_are_forwarded_in_batches_and_get_their_own_replies(
-    tmp_path, monkeypatch
+@pytest.mark.parametrize("sender_count", [1, 60])
+@pytest.mark.parametrize("recipient_count", [1, 60])
+def test_flood_for_absent_recipients_is_refused_and_blocks_no_other_pair(
+    monkeypatch, sender_count, recipient_count
 ):
+    banks, names = create_crowded_banks(monkeypatch, capacity := 4 << 20)
+    accepted_count, previous_count, content = 0, None, bytes(1000)
+    while accepted_count != previous_count:
+        previous_count = accepted_count
+        for sender in names[:sender_count]:
+            items = [Item(name, content) for name in names[:recipient_count]]
+            reply = banks.send_request(sender, *items, reads="nothing", is_bulk=True)
+            accepted_count += len(items) - len(reply.refused)
+    assert banks.mailbox.byte_count == accepted_count * items[0].byte_count < capacity
+    assert banks.send_request(names[0], next_recipients=names[:1]).refused == names[:1]
+    pairs = [("a", "b")] + [("a", names[0])] * (sender_count == 1)
+    pairs += [(names[0], "b")] * (sender_count > 1 or recipient_count == 1)
+    for sender, recipient in pairs:
+        assert not banks.send_request(sender, Item(recipient, content), is_bulk=True).refused
+    banks.mailbox.expire_items(EXPIRY_SECONDS)
+    assert banks.mailbox.byte_count == 0
+
+
+def test_prompt_item_overtakes_all_histories_but_that_of_its_pair():
+    banks = Banks()
+    banks.send_request("a", Item("b", b"history"), is_bulk=True)
+    for sender in "ac":
+        banks.send_request(sender, Item("b", b"live"))
+    prompt = banks.send_request("b", reads="prompt")
+    assert (prompt.items, prompt.has_bulk, prompt.has_more) == ([Item("c", b"live")], True, False)
+    bulk = banks.send_request("b", reads="bulk")
+    assert bulk.items == [Item("a", b"history"), Item("a", b"live")]
+    assert not banks.send_request("b", reads="bulk", cursor=bulk.cursor).has_more
+    assert banks.send_request("b", reads="prompt").items == prompt.items
+
+
+@pytest.mark.parametrize("position_count", [1 << 31, 8])
+def test_one_cursor_reads_both_lanes_in_batches(monkeypatch, position_count):
+    monkeypatch.setattr(mailbox_module, "_POSITION_COUNT", position_count)
+    banks, cursor = Banks(), None
+    for _ in range(4):
+        sent = [Item("b", bytes([index]) * (600 << 10)) for index in range(6)]
+        banks.send_request("a", *sent[:3])
+        banks.send_request("a", *sent[3:], is_bulk=True)
+        batches, has_more = [], True
+        while has_more:
+            reply = banks.send_request("b", cursor=cursor)
+            batches.append([item.content[0] for item in reply.items])
+            cursor, has_more = reply.cursor, reply.has_more
+        assert (batches, banks.mailbox.byte_count) == ([[0, 1], [2, 3], [4], [5], []], 0)
+
+
+async def test_every_replica_reaches_every_queue_and_note_also_after_a_failure(tmp_path):
     names = [f"bank-{index}" for index in range(12)]
-    # The replies of one batch exceed this limit, so the host answers only some of its requests.
-    monkeypatch.setattr("fedspectra.coordinator.api.mailbox.MAX_BATCH_BYTES", 1000)
     async with run_cluster(tmp_path, dict.fromkeys(names, 100), replica_count=3) as cluster:
-        replica, host = cluster.replicas[0], cluster.addresses[2].name
-        send_batch, batch_lengths = replica.mailbox_forwarder._send_batch, []
-        replica.mailbox_forwarder._send_batch = lambda host, batch: (
-            batch_lengths.append(len(batch)) or send_batch(host, batch)
-        )
 
-        async def post_to_self(name):
-            body = msgspec.msgpack.encode(MailboxRequest(items=[Item(name, 40 * name.encode())]))
-            reply = await replica.mailbox_forwarder.forward_request(host, name, body)
-            return reply and msgspec.msgpack.decode(reply, type=MailboxReply).items
+        async def send_request(index, name, **fields):
+            body = msgspec.msgpack.encode(MailboxRequest(**fields))
+            response = await cluster.request_replica(index, name, "POST", MAILBOX_PATH, body)
+            assert response.status == 200
+            # Release 0.4 refuses further fields.
+            assert not {"refused", "has_bulk"} & {*msgspec.msgpack.decode(response.body)}
+            return msgspec.msgpack.decode(response.body, type=MailboxReply)
 
-        replies = await asyncio.gather(*map(post_to_self, names))
-        assert replies == [[Item(name, 40 * name.encode())] for name in names]
-        assert batch_lengths[0] == len(names) > len(batch_lengths) > 1
+        async def deliver_items(content, indices):
+            await wait_until(
+                lambda: all(
+                    cluster.replicas[index].is_ready
+                    and cluster.replicas[index].health.is_healthy(each.name) == (other in indices)
+                    for index in indices
+                    for other, each in enumerate(cluster.addresses)
+                )
+            )
+            items = [Item(name, content) for name in [*names, "unknown"]]
+            await asyncio.gather(*(send_request(indices[0], i, note=content) for i in names))
+            await asyncio.gather(*(send_request(indices[1], i, items=items) for i in names))
+            replies = await asyncio.gather(*(send_request(indices[-1], i) for i in names))
+            for name, reply in zip(names, replies, strict=True):
+                assert sorted(i.bank for i in reply.items if i.content == content) == sorted(names)
+                assert {*reply.members} == {*names}
+                assert (await send_request(indices[1], name, reads_note=True)).note == content
+            return len({reply.cursor.mailbox_id for reply in replies})
+
+        assert await deliver_items(b"first", [0, 1, 2]) == 3
+        for name, path, status in (
+            (names[0], MAILBOX_PATH, 400),
+            ("operator", MAILBOX_PATH, 403),
+            (names[0], PEER_MAILBOX_PATH, 403),
+            (names[0], PEER_MEMBERS_PATH, 403),
+        ):
+            assert (await cluster.request_replica(2, name, "POST", path, b"\xc1")).status == status
         await cluster.stop_replicas(2)
-        assert await asyncio.gather(*map(post_to_self, names)) == len(names) * [None]
+        assert await deliver_items(b"second", [0, 1]) == 2
+        await cluster.start_replicas(2)
+        mailbox = cluster.replicas[2].mailbox_router.mailbox
+        await wait_until(lambda: all(name in mailbox for name in names))
+        await cluster.revoke(names[0])
+        await cluster.replicas[1].synchronize()
+        assert (await cluster.request_replica(1, names[0], "POST", MAILBOX_PATH, b"")).status == 403

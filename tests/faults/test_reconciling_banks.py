@@ -76,7 +76,7 @@ async def test_drop_is_flagged_and_listed_until_it_is_corrected(tmp_path):
         async with real_banks.run_clients(cluster, create_clients()) as tasks:
             await wait_for_list(tasks, expected)
             assert await list_disagreements(tmp_path, "banka") == set()
-            await cluster.replicas[-1].kill()  # It has the mailbox.
+            await cluster.replicas[-1].kill()  # It has a part of the mailbox.
             await wait_for_list(tasks, expected)
             await cluster.recover_replicas()
         async with real_banks.run_clients(cluster, create_clients()) as tasks:

@@ -2,8 +2,8 @@
 
 import asyncio
 import logging
+import random
 import time
-from collections import deque
 from contextlib import suppress
 from dataclasses import replace
 from functools import cached_property, partial
@@ -15,6 +15,7 @@ import msgspec
 from fedspectra.client.config import ClientConfig
 from fedspectra.client.disagreements import encrypt_disagreements
 from fedspectra.client.evidence_queue import EvidenceQueue
+from fedspectra.client.mailbox import MailboxClient
 from fedspectra.client.participant import Participant
 from fedspectra.client.steps import StepRunner
 from fedspectra.graph.matched_rows import MatchedRows
@@ -23,15 +24,8 @@ from fedspectra.graph.version import Graph
 from fedspectra.matching.keys import BankKey
 from fedspectra.matching.parameters import PARAMETERS
 from fedspectra.protocol.disagreement import Disagreement
-from fedspectra.protocol.errors import FedspectraError, UnavailableError
-from fedspectra.protocol.mailbox import (
-    MAX_BATCH_BYTES,
-    UNREACHABLE_NOTE,
-    Item,
-    MailboxCursor,
-    MailboxReply,
-    MailboxRequest,
-)
+from fedspectra.protocol.errors import FedspectraError
+from fedspectra.protocol.mailbox import Item, MailboxReply
 from fedspectra.protocol.manifest import Contributor
 from fedspectra.protocol.update import Update
 from fedspectra.reconciliation.daily_scorer import DailyMemory
@@ -45,12 +39,15 @@ _MAX_FAILED_ROUND_COUNT = 3
 """After so many rounds in a row without a complete exchange, the bank reports a problem."""
 _EXCHANGE_TIMEOUT = 120.0
 """Seconds for which short rounds tolerate a running exchange, which may compile its kernels."""
+_FIRST_POLL_DELAY, _POLLING_BANK_COUNT = 2.0, 400
+"""Seconds from a round's exchange to the next poll, in a consortium of up to so many banks."""
+_MAX_POLL_DELAY = 128.0
 
 
 class CounterpartyWorker:
     """While a round trains, posts the bank's items. After that, compares those of the peers.
 
-    The bank's connection is idle then. The comparison is the step "reconciliation" of `steps`.
+    While pairs start, it goes on between the rounds. The comparison is the step "reconciliation".
     Its evidence waits in `queue`, so that of a slow exchange goes with the next update.
     """
 
@@ -58,8 +55,8 @@ class CounterpartyWorker:
         self._config, self._steps = config, steps
         self._rounds: asyncio.Queue[tuple[Round, asyncio.Event]] = asyncio.Queue()
         self._is_trained = asyncio.Event()
-        self._replies: list[MailboxReply] = []
-        self._cursor = MailboxCursor()
+        self._has_next_round = asyncio.Event()
+        self._is_between_rounds = False
         self.queue = EvidenceQueue()
         self._parts: tuple[TransferPart, ...] = ()
         """Those of the latest round."""
@@ -112,6 +109,7 @@ class CounterpartyWorker:
         if pinned.timeline or self._config.matching:
             self._incomplete_round_count += 1
             self._rounds.put_nowait((pinned, self._is_trained))
+            self._has_next_round.set()
         else:
             self._incomplete_round_count, self._counterparty_counts = 0, None
 
@@ -143,41 +141,83 @@ class CounterpartyWorker:
 
     async def run(self, participant: Participant) -> NoReturn:
         """Run each started round, and reach the mailbox through `participant`."""
-        while True:
-            arguments = await self._rounds.get()
-            try:
-                await self._run_round(participant, *arguments)
-            finally:
-                del arguments  # An old graph keeps its deleted files on the disk.
-                self._rounds.task_done()
+        async with asyncio.TaskGroup() as tasks:
+            mailbox = MailboxClient(participant, tasks)
+            while True:
+                pinned, is_trained = await self._rounds.get()
+                self._has_next_round.clear()
+                self._is_between_rounds = False
+                if self._must_restart:
+                    self.__dict__.pop("_session", None)
+                    mailbox.cancel_tasks()
+                    mailbox, self._must_restart = MailboxClient(participant, tasks), False
+                    self.matched_rows = self._noted = None
+                was_starting, mailbox.is_starting = mailbox.is_starting, False
+                try:
+                    await self._run_round(mailbox, pinned, is_trained)
+                finally:
+                    self._rounds.task_done()
+                # A counterparty may see a request only in the round after it.
+                if was_starting or mailbox.is_starting or mailbox.list_waiting_recipients():
+                    self._is_between_rounds = True
+                    await self._follow_mailbox(mailbox, pinned)
+                del pinned  # An old graph keeps its deleted files on the disk.
 
     async def _run_round(
-        self, participant: Participant, pinned: Round, is_trained: asyncio.Event
+        self, mailbox: MailboxClient, pinned: Round, is_trained: asyncio.Event
     ) -> None:
-        if self._must_restart:
-            self.__dict__.pop("_session", None)
-            self._must_restart, self._cursor, self._replies = False, MailboxCursor(), []
-            self.matched_rows = self._noted = None
-        is_active = True
+        is_active = False
         for is_final in (False, True):
             # A small bank has nothing to send or receive in most rounds, and asks only once.
-            if is_active:
-                await self._post_items(participant, [])
-            is_active = any(each.items or each.members for each in self._replies)
-            exchange_items = partial(self._exchange_items, pinned, is_final)
-            items = await self._steps.run_step("reconciliation", exchange_items)
-            if items or self._noted != (self._cursor.mailbox_id, self.disagreements):
-                await self._post_items(participant, items or [])
-                is_active = True
+            if is_active or not is_final:
+                await self._post_items(mailbox, [])
+            is_active |= mailbox.has_replies or mailbox.is_reading
+            items = await self._run_exchange(mailbox, pinned, is_final)
+            is_active |= bool(items or mailbox.list_waiting_recipients())
             await is_trained.wait()
         if items is not None and self._mailbox_error is None:
             self._incomplete_round_count, self._completed_at = 0, time.monotonic()
 
-    def _exchange_items(self, pinned: Round, is_final: bool) -> list[Item]:
-        replies, self._replies = self._replies, []
+    async def _follow_mailbox(self, mailbox: MailboxClient, pinned: Round) -> None:
+        """Poll at doubling intervals until the next round, and exchange after each burst of items.
+
+        The intervals grow with the consortium, which keeps the replicas' request rate constant.
+        """
+        first_delay = _FIRST_POLL_DELAY * max(mailbox.cursor.member_count / _POLLING_BANK_COUNT, 1)
+        delay, event_count, has_news = first_delay, mailbox.event_count, mailbox.has_replies
+        while delay <= _MAX_POLL_DELAY and not self._must_restart:
+            with suppress(TimeoutError):
+                async with asyncio.timeout(random.uniform(0.5, 1) * delay):
+                    await self._has_next_round.wait()
+                    return
+            await self._post_items(mailbox, [])
+            if mailbox.event_count != event_count or mailbox.is_reading:
+                delay, event_count, has_news = first_delay, mailbox.event_count, True
+            elif has_news:
+                if await self._run_exchange(mailbox, pinned, is_final=True):
+                    delay = first_delay
+                has_news = False
+            else:
+                delay *= 2
+
+    async def _run_exchange(
+        self, mailbox: MailboxClient, pinned: Round, is_final: bool
+    ) -> list[Item] | None:
+        """Process the replies of `mailbox`. Post and return the new items, or None on an error."""
+        arguments = pinned, mailbox.take_replies(), is_final, mailbox.list_waiting_recipients()
+        items = await self._steps.run_step(
+            "reconciliation", partial(self._exchange_items, *arguments)
+        )
+        if items or self._noted != (mailbox.cursor.mailbox_id, self.disagreements):
+            await self._post_items(mailbox, items or [])
+        return items
+
+    def _exchange_items(
+        self, pinned: Round, replies: list[MailboxReply], is_final: bool, waiting_names: set[str]
+    ) -> list[Item]:
         basis = self.queue.create_basis(pinned.graph.transfer_parts)
         pinned = pinned._replace(entry=basis.entry)
-        items, findings = self._session.exchange_items(pinned, replies, is_final)
+        items, findings = self._session.exchange_items(pinned, replies, is_final, waiting_names)
         if findings and not self._must_restart:
             self.queue.add_evidence(findings.evidence, basis)
             self._counterparty_counts = findings.counterparty_counts
@@ -193,30 +233,15 @@ class CounterpartyWorker:
             self._saved_memory = memory
         return items
 
-    async def _post_items(self, participant: Participant, items: list[Item]) -> None:
-        """Post `items`, and keep all that the mailbox has. After a failure the rest is lost."""
-        remaining, has_more = deque(items), True
-        while has_more or remaining:
-            batch, byte_count, note, disagreements = [], 0, None, self.disagreements
-            while remaining and byte_count < MAX_BATCH_BYTES:
-                batch.append(remaining.popleft())
-                byte_count += batch[-1].byte_count
-            if self._noted != (self._cursor.mailbox_id, disagreements):
-                note = encrypt_disagreements(self._key, disagreements)
-            request = MailboxRequest(cursor=self._cursor, items=batch, note=note)
-            try:
-                reply = await participant.post_to_mailbox(request)
-                if reply.note == UNREACHABLE_NOTE:
-                    raise UnavailableError("the replica that keeps the mailbox does not answer")
-            except (FedspectraError, msgspec.DecodeError) as error:
-                if self._mailbox_error is None:
-                    logger.warning("%s: the mailbox failed: %s", participant.client_id, error)
-                self._mailbox_error = f"the mailbox failed: {error}"
-                return
-            self._cursor, has_more, self._mailbox_error = reply.cursor, reply.has_more, None
-            if note:
-                self._noted = reply.cursor.mailbox_id, disagreements
-            self._replies.append(reply)
+    async def _post_items(self, mailbox: MailboxClient, items: list[Item]) -> None:
+        """Exchange `items` through `mailbox`, with the bank's note unless its replica has that."""
+        note, disagreements = None, self.disagreements
+        if self._noted != (mailbox.cursor.mailbox_id, disagreements):
+            note = encrypt_disagreements(self._key, disagreements)
+        await mailbox.exchange_items(items, note, self._is_between_rounds)
+        self._mailbox_error = mailbox.error
+        if note and not mailbox.error:
+            self._noted = mailbox.cursor.mailbox_id, disagreements
 
 
 def _read_memory(path: Path) -> DailyMemory:

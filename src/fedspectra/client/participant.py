@@ -17,6 +17,7 @@ from fedspectra.client.downloads import Download, KnownVersion, VersionClient
 from fedspectra.client.outbox import Outbox, OutboxRecord
 from fedspectra.protocol.base import ClientId, compute_digest
 from fedspectra.protocol.errors import ProtocolError, StorageError, unwrap_exception_group
+from fedspectra.protocol.kit import ReplicaAddress
 from fedspectra.protocol.limits import INACTIVITY_TIMEOUT
 from fedspectra.protocol.mailbox import MAILBOX_PATH, MailboxReply, MailboxRequest
 from fedspectra.protocol.tensors import NETWORK_PREFIX, Tensors, decode_tensors, get_encoded_length
@@ -29,6 +30,7 @@ from fedspectra.protocol.wire import (
     encode_update,
 )
 from fedspectra.transport import Transport, Upload
+from fedspectra.transport.failover import order_replicas
 
 logger = logging.getLogger(__name__)
 
@@ -107,6 +109,18 @@ class Participant:
         body = msgspec.msgpack.encode(request)
         response = await self._transport.request("POST", MAILBOX_PATH, body, _FETCH_TIMEOUT)
         return msgspec.msgpack.decode(response.body, type=MailboxReply)
+
+    async def post_in_background(
+        self, replica: ReplicaAddress | None, request: MailboxRequest
+    ) -> MailboxReply:
+        """Return the reply of `replica` to `request`. See `Transport.post_in_background`."""
+        body = msgspec.msgpack.encode(request)
+        content = await self._transport.post_in_background(replica, MAILBOX_PATH, body)
+        return msgspec.msgpack.decode(content, type=MailboxReply)
+
+    def list_replicas(self, bank: ClientId) -> list[ReplicaAddress]:
+        """Return the replicas in the order in which `bank` tries them."""
+        return order_replicas(self._transport.configuration.current.replicas, bank)
 
     async def request_record(self, method: str, path: str, body: bytes = b"") -> bytes | None:
         """Wait for any replica's reply. None means that its release does not have `path`."""

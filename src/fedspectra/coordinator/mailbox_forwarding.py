@@ -1,71 +1,205 @@
-"""Forwarding the banks' mailbox requests in batches, to the replica that keeps the mailbox."""
+"""Passes each part of a bank's mailbox request to the replica that has the queue concerned.
+
+A bank's queues are at its *host*: the first healthy replica in the order in which the bank itself
+tries them. Reads are therefore local, and banks post their bulk items at the recipients' hosts.
+"""
 
 import asyncio
 import contextlib
-import itertools
+import time
 from collections import defaultdict, deque
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
+from typing import NoReturn
 
 import msgspec
 
+from fedspectra.coordinator.health import HealthMonitor
+from fedspectra.coordinator.mailbox import Mailbox
 from fedspectra.coordinator.peer_pools import PeerPools
 from fedspectra.protocol.base import ClientId
-from fedspectra.protocol.mailbox import MAX_BATCH_BYTES
+from fedspectra.protocol.kit import Enrollment
+from fedspectra.protocol.mailbox import (
+    UNREACHABLE_NOTE,
+    Item,
+    MailboxCursor,
+    MailboxReply,
+    MailboxRequest,
+)
+from fedspectra.transport.failover import order_replicas
 
 PEER_MAILBOX_PATH = "/peer/mailbox"
 """Takes a list of `ForwardedRequest`, and returns the encoded replies to the first few or all."""
+PEER_MEMBERS_PATH = "/peer/mailbox-members"
+"""Takes a `MailboxCursor`, and returns the result of `Mailbox.list_new_members`."""
 ForwardedRequest = tuple[ClientId, bytes]
 
 _MAX_BATCH_LENGTH = 2048
 """A batch takes several iterations of two busy event loops, whatever its length."""
-_Queue = deque[tuple[ForwardedRequest, asyncio.Future[bytes | None]]]
+_MAX_BATCH_BYTES = 512 << 10
+_MAX_BATCH_COUNT = 4
+"""In progress per host and lane."""
+_MEMBER_INTERVAL = 1.0
+_REPLY_DECODER = msgspec.msgpack.Decoder(MailboxReply)
+_Reply = asyncio.Future[MailboxReply | None]
 
 
-class MailboxForwarder:
-    """Sends one batch at a time to each host. A request per bank would need a connection each."""
+class _BatchQueue(deque[tuple[ForwardedRequest, _Reply]]):
+    """The requests that wait for one host in one lane."""
 
-    def __init__(self, pools: PeerPools, get_timeout: Callable[[], float]) -> None:
-        self._pools = pools
-        self._get_timeout = get_timeout
-        self._queues: defaultdict[str, _Queue] = defaultdict(deque)
-        self._senders: dict[str, asyncio.Task[None]] = {}
+    sender_count = 0
 
-    async def forward_request(self, host: str, bank: ClientId, body: bytes) -> bytes | None:
-        """Return the reply of `host` to the request `body` of `bank`, or None if `host` fails."""
-        reply: asyncio.Future[bytes | None] = asyncio.get_running_loop().create_future()
-        self._queues[host].append(((bank, body), reply))
-        if host not in self._senders or self._senders[host].done():
-            self._senders[host] = asyncio.create_task(self._send_batches(host, self._queues[host]))
-        return await reply
+
+class MailboxRouter:
+    """The `mailbox` of the replica `name`, and its peers' through `pools`, which it owns."""
+
+    def __init__(
+        self,
+        name: str,
+        pools: PeerPools,
+        health: HealthMonitor,
+        get_enrollments: Callable[[], Mapping[ClientId, Enrollment]],
+    ) -> None:
+        self.mailbox = Mailbox()
+        self._name, self._pools, self._health = name, pools, health
+        self._get_enrollments = get_enrollments
+        self._hosts: dict[ClientId, str] = {}
+        self._host_conditions: object = None
+        self._queues: defaultdict[tuple[str, bool], _BatchQueue] = defaultdict(_BatchQueue)
+        self._senders: set[asyncio.Task[None]] = set()
+        self._member_cursors: defaultdict[str, MailboxCursor] = defaultdict(MailboxCursor)
+
+    def apply_request(self, bank: ClientId, request: MailboxRequest) -> MailboxReply:
+        """Return the reply of this replica's own mailbox to the `request` of `bank`."""
+        return self.mailbox.handle_request(bank, request, self._get_enrollments(), time.monotonic())
+
+    async def route_request(self, bank: ClientId, request: MailboxRequest) -> MailboxReply:
+        """Return the reply to the `request` of `bank`, once each host has answered or failed.
+
+        The recipients at a failed host are refused. An error would move the bank's rounds too.
+        """
+        own_host, parts = self._split_request(bank, request)
+        futures = {
+            host: self._forward_request(host, bank, part)
+            for host, part in parts.items()
+            if host != self._name
+        }
+        result, refused = None, []
+        # The local part is last, so that its reply has what has arrived meanwhile.
+        for host in sorted(parts, key=self._name.__eq__):
+            part = parts[host]
+            reply = await futures[host] if host in futures else self.apply_request(bank, part)
+            if reply:
+                refused += reply.refused
+            else:
+                refused += {item.bank for item in part.items}.union(part.next_recipients)
+            if host == own_host:
+                result = reply or MailboxReply(cursor=request.cursor, note=UNREACHABLE_NOTE)
+        result = result or MailboxReply(cursor=request.cursor)
+        return msgspec.structs.replace(result, refused=refused) if refused else result
+
+    async def run(self) -> NoReturn:
+        """Copy the peers' members, follow their enrollments and expire items, until cancelled."""
+        names: dict[ClientId, None] = {}
+        applied_enrollments = None
+        while True:
+            lists = await asyncio.gather(*map(self._fetch_members, self._pools))
+            names |= {name: None for each in lists for name in each}
+            if (enrollments := self._get_enrollments()) is not applied_enrollments or any(lists):
+                self.mailbox.add_members(names, applied_enrollments := enrollments)
+            self.mailbox.expire_items(time.monotonic())
+            await asyncio.sleep(_MEMBER_INTERVAL)
 
     async def close(self) -> None:
         """Cancel the batches in progress and close the connections."""
-        for sender in self._senders.values():
+        for sender in self._senders:
             sender.cancel()
-        await asyncio.gather(*self._senders.values(), self._pools.aclose(), return_exceptions=True)
+        await asyncio.gather(*self._senders, self._pools.aclose(), return_exceptions=True)
 
-    async def _send_batches(self, host: str, queue: _Queue) -> None:
-        while queue:
-            batch, byte_count = list[ForwardedRequest](), 0
-            for request, _ in queue:
-                if len(batch) == _MAX_BATCH_LENGTH or byte_count >= MAX_BATCH_BYTES:
-                    break
-                batch.append(request)
-                byte_count += len(request[1])
-            # After a failure, the later batches would each wait for a timeout too.
-            contents = await self._send_batch(host, batch)
-            for content in contents or itertools.repeat(None, len(queue)):
-                if not (reply := queue.popleft()[1]).cancelled():
-                    reply.set_result(content)
+    def _split_request(
+        self, bank: ClientId, request: MailboxRequest
+    ) -> tuple[str | None, dict[str, MailboxRequest]]:
+        """Return the host of `bank` if `request` needs it, and the part for each host."""
+        replicas = self._health.configuration.current.replicas
+        healthy_names = [each.name for each in replicas if self._health.is_healthy(each.name)]
+        if self._host_conditions != (replicas, healthy_names):
+            self._host_conditions, self._hosts = (replicas, healthy_names), {}
+        hosts = self._hosts
 
-    async def _send_batch(self, host: str, batch: list[ForwardedRequest]) -> list[bytes] | None:
+        def find_host(name: ClientId) -> str:
+            if name not in self._get_enrollments():
+                return self._name
+            names = (each.name for each in order_replicas(replicas, name))
+            return hosts.setdefault(
+                name, next(filter(healthy_names.__contains__, names), self._name)
+            )
+
+        parts: defaultdict[str, tuple[list[Item], list[ClientId]]] = defaultdict(lambda: ([], []))
+        if bank not in self.mailbox and not request.reads_note:
+            parts |= {name: ([], []) for name in healthy_names}  # All hosts list the new member.
+        for item in request.items:
+            parts[hosts.get(item.bank) or find_host(item.bank)][0].append(item)
+        for name in request.next_recipients:
+            parts[hosts.get(name) or find_host(name)][1].append(name)
+        own_host, requests = None, {}
+        if request.reads != "nothing":
+            items, names = parts.pop(own_host := hosts.get(bank) or find_host(bank), ([], []))
+            requests[own_host] = msgspec.structs.replace(
+                request, items=items, next_recipients=names
+            )
+        for host, (items, names) in parts.items():
+            requests[host] = MailboxRequest(
+                items=items, next_recipients=names, reads="nothing", is_bulk=request.is_bulk
+            )
+        return own_host, requests
+
+    def _forward_request(self, host: str, bank: ClientId, request: MailboxRequest) -> _Reply:
+        """Return the future reply of `host`, or None if it fails.
+
+        The request joins a batch, because a request per bank would need a connection each.
+        """
+        reply: _Reply = asyncio.get_running_loop().create_future()
+        queue = self._queues[host, request.is_bulk or request.reads == "bulk"]
+        queue.append(((bank, msgspec.msgpack.encode(request)), reply))
+        if queue.sender_count < _MAX_BATCH_COUNT:
+            queue.sender_count += 1
+            self._senders.add(sender := asyncio.create_task(self._send_batches(host, queue)))
+            sender.add_done_callback(self._senders.discard)
+        return reply
+
+    async def _send_batches(self, host: str, queue: _BatchQueue) -> None:
+        try:
+            while queue:
+                batch, byte_count = _BatchQueue(), 0
+                while queue and len(batch) < _MAX_BATCH_LENGTH and byte_count < _MAX_BATCH_BYTES:
+                    batch.append(queue.popleft())
+                    byte_count += len(batch[-1][0][1])
+                body = await self._post_message(host, PEER_MAILBOX_PATH, [i[0] for i in batch])
+                queue.extendleft(reversed(batch))
+                # After a failure, the later batches would each wait for a timeout too.
+                contents = msgspec.msgpack.decode(body) if body else len(queue) * [None]
+                for content in contents:
+                    if not (reply := queue.popleft()[1]).cancelled():
+                        reply.set_result(content and _REPLY_DECODER.decode(content))
+        finally:
+            queue.sender_count -= 1
+
+    async def _fetch_members(self, peer: str) -> list[ClientId]:
+        if not (
+            body := await self._post_message(peer, PEER_MEMBERS_PATH, self._member_cursors[peer])
+        ):
+            return []
+        reply = msgspec.msgpack.decode(body, type=tuple[MailboxCursor, list[ClientId]])
+        self._member_cursors[peer], names = reply
+        return names
+
+    async def _post_message(self, peer: str, path: str, message: object) -> bytes | None:
         with contextlib.suppress(OSError):
-            response = await self._pools[host].send_request(
+            response = await self._pools[peer].send_request(
                 "POST",
-                PEER_MAILBOX_PATH,
-                [msgspec.msgpack.encode(batch)],
-                inactivity_timeout=self._get_timeout(),
+                path,
+                [msgspec.msgpack.encode(message)],
+                inactivity_timeout=self._health.load.get_inactivity_timeout(),
             )
             if response.status == 200:
-                return msgspec.msgpack.decode(response.body, type=list[bytes])
+                return response.body
         return None

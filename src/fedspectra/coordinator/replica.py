@@ -25,7 +25,7 @@ from fedspectra.coordinator.load.leadership import transfer_leadership_while_slo
 from fedspectra.coordinator.load.links import LoadReport
 from fedspectra.coordinator.load.monitor import LoadMonitor
 from fedspectra.coordinator.lost_versions import LossHandler
-from fedspectra.coordinator.mailbox_forwarding import MailboxForwarder
+from fedspectra.coordinator.mailbox_forwarding import MailboxRouter
 from fedspectra.coordinator.pipeline.acceptor import Acceptor
 from fedspectra.coordinator.pipeline.driver import RoundDriver
 from fedspectra.coordinator.restore.floor import find_unrecorded_floor, record_version_floor
@@ -92,8 +92,8 @@ class Replica:
         )
         self.certificates = CertificateRegistry(self.member.gateway, config.kit_directory)
         self.audit_log = audit.AuditLog(self.member.gateway)
-        self.mailbox_forwarder = MailboxForwarder(
-            config.create_peer_pools(), self.load.get_inactivity_timeout
+        self.mailbox_router = MailboxRouter(
+            config.name, config.create_peer_pools(), self.health, lambda: self.state.enrollments
         )
         self.duplicates = DuplicateDetector()
         self.store = ReplicatedStore(disk, PeerFiles(config.create_peer_pools(), self.health))
@@ -196,6 +196,7 @@ class Replica:
                 await _retry_until_done("registering its key", self.certificates.register_replica)
                 await genesis.check_genesis(self.config.kit_directory, self.chain, self.store)
                 tasks.create_task(self.incidents.run())
+                tasks.create_task(self.mailbox_router.run())
                 tasks.create_task(self._load_entries())
                 with contextlib.suppress(TimeoutError):
                     async with asyncio.timeout(_ENTRY_LOAD_TIMEOUT):
@@ -216,7 +217,7 @@ class Replica:
                 while True:
                     await _retry_until_done("skipping to the floor", self.losses.handle_next_record)
         finally:
-            await asyncio.gather(self.store.peers.close(), self.mailbox_forwarder.close())
+            await asyncio.gather(self.store.peers.close(), self.mailbox_router.close())
 
     async def synchronize(self) -> None:
         """Return once the chain has every version that was committed before the call."""

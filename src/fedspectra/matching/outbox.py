@@ -1,5 +1,7 @@
 """Limits the bytes that a bank posts in one round."""
 
+from collections.abc import Container
+
 from fedspectra.protocol.mailbox import Item
 
 ROUND_BYTES = 64_000
@@ -19,9 +21,11 @@ class Outbox:
     def __init__(self) -> None:
         self._items: dict[str, Item] = {}
         self._budget = self._spent_bytes = 0
+        self.waiting_names: Container[object] = ()
+        """The peers with an item that has left this queue, but that no replica has taken yet."""
 
     def __contains__(self, peer_name: object) -> bool:
-        return peer_name in self._items
+        return peer_name in self._items or peer_name in self.waiting_names
 
     def start_round(self, bank_count: int) -> None:
         """Renew the budget, for a consortium of `bank_count` banks."""

@@ -1,6 +1,6 @@
 """The messages of the mailbox, through which banks send each other encrypted envelopes."""
 
-from typing import Annotated
+from typing import Annotated, Literal
 
 import msgspec
 import zstandard
@@ -10,7 +10,11 @@ from fedspectra.protocol.base import ClientId, Message
 
 MAILBOX_PATH = "/v1/mailbox"
 MAX_BATCH_BYTES = 4 << 20
-"""A request or reply takes no further item once it has this many bytes."""
+"""A request takes no further item once it has this many bytes."""
+PROMPT_BATCH_BYTES = 256 << 10
+"""A larger request waits for admission, and its items use the bulk lane."""
+BULK_BATCH_BYTES = 128 << 10
+"""The unit in which the bulk lane is admitted to a link. It takes 21 ms at 50 Mbit/s."""
 MAX_ITEM_BYTES = 2 << 20
 ITEM_OVERHEAD_BYTES = 256
 """What an item counts for in limits and quotas besides its content."""
@@ -32,6 +36,10 @@ class Item(Message, frozen=True, array_like=True):
         return len(self.content) + ITEM_OVERHEAD_BYTES
 
 
+class BulkItem(Item, frozen=True):
+    """An item that starts a pair's exchange, such as a key or a history, and so may wait."""
+
+
 class MailboxCursor(Message, frozen=True, array_like=True):
     """What a bank has received from the mailbox `mailbox_id`. Another mailbox ignores it."""
 
@@ -49,6 +57,14 @@ class MailboxRequest(Message, frozen=True, kw_only=True, omit_defaults=True):
     """Opaque content that replaces the bank's note, which only that bank can read."""
     reads_note: bool = False
     """Asks for the note, and for nothing else."""
+    reads: Literal["all", "prompt", "bulk", "nothing"] = "all"
+    """The lanes that `cursor` refers to. Only release 0.4 reads all, and gets no later field."""
+    is_bulk: bool = False
+    """Whether `items` use the bulk lane."""
+    next_recipients: Annotated[list[ClientId], Meta(max_length=MAX_ITEM_COUNT)] = []
+    """Those of the next request. `refused` covers them too, so that no item is uploaded in vain."""
+    next_byte_count: Annotated[int, Meta(ge=0, le=MAX_MAILBOX_REQUEST_BYTES)] = 0
+    """Delays the reply until the replica's link admits a bulk request of this size."""
 
 
 class MailboxReply(Message, frozen=True, kw_only=True, omit_defaults=True):
@@ -62,7 +78,12 @@ class MailboxReply(Message, frozen=True, kw_only=True, omit_defaults=True):
     member_chunks: list[bytes] = []
     """Earlier `members`, each chunk as MessagePack under Zstandard."""
     has_more: bool = False
+    """Whether the bank should ask again at once. That also ends the transfer of bulk items."""
     note: bytes | None = None
+    refused: list[ClientId] = []
+    """The recipients whose items were not taken, and must be posted again later."""
+    has_bulk: bool = False
+    """Tells a reader of the prompt lane that items wait in the bulk lane."""
 
     def decode_members(self) -> dict[ClientId, tuple[str, ...]]:
         """Return the codes of all members in this reply."""

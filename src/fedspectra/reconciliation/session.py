@@ -1,7 +1,7 @@
 """A bank's exchange with its counterparties: one encrypted item per pair for counts and hashes."""
 
 import logging
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
 from typing import NamedTuple
 
 import msgspec
@@ -13,7 +13,7 @@ from fedspectra.matching.outbox import Outbox
 from fedspectra.matching.parameters import Parameters
 from fedspectra.matching.peers import Peer, PeerDirectory
 from fedspectra.matching.session import MatchingSession
-from fedspectra.protocol.mailbox import Item, MailboxReply
+from fedspectra.protocol.mailbox import BulkItem, Item, MailboxReply
 from fedspectra.protocol.manifest import Contributor
 from fedspectra.reconciliation.counting import Counts, RowCounter
 from fedspectra.reconciliation.daily_scorer import DailyMemory
@@ -75,10 +75,17 @@ class PeerSession:
         self._counted: tuple[Timeline, list[str | None], Counts] | None = None
 
     def exchange_items(
-        self, pinned: Round, replies: Sequence[MailboxReply], is_final: bool
+        self,
+        pinned: Round,
+        replies: Sequence[MailboxReply],
+        is_final: bool,
+        waiting_names: Container[object] = (),
     ) -> tuple[list[Item], Findings | None]:
         """Process the mailbox's new `replies`. Return the items to post and, if the exchange
-        `is_final` in its round, the findings about the `pinned` graph."""
+        `is_final` in its round, the findings about the `pinned` graph.
+
+        The peers `waiting_names` get no envelope, because an earlier item is still unposted.
+        """
         directory, reconciler, (graph, _, time, entry) = self._directory, self.reconciler, pinned
         if not is_final:
             directory.start_round()
@@ -94,6 +101,7 @@ class PeerSession:
 
         bundles: dict[str, Bundle] = {}
         outbox = self._outbox
+        outbox.waiting_names = waiting_names
         if self.matching:
             envelopes = [(peer, each) for peer, bundle in received for each in bundle.hashes]
             for peer, envelope in self.matching.exchange_rows(
@@ -110,10 +118,13 @@ class PeerSession:
             names = {peer.name for peer in directory.keyed_peers if peer.name not in outbox}
             for name, each in reconciler.create_envelopes(names, is_final).items():
                 bundles.setdefault(name, Bundle()).counts = each
-        items = directory.exchange_keys()
+        items: list[Item] = [BulkItem(i.bank, i.content) for i in directory.exchange_keys()]
         for name, bundle in bundles.items():
             item = directory.get_peer(name).encrypt_item(msgspec.msgpack.encode(bundle))
-            (items.append if bundle.has_history else outbox.add_item)(item)
+            if bundle.has_history:
+                items.append(BulkItem(name, item.content))
+            else:
+                outbox.add_item(item)
         if not is_final:
             outbox.start_round(len(directory.peers) + 1)
         return items + outbox.take_items(), findings
@@ -129,6 +140,7 @@ class PeerSession:
             self._mailbox_id = mailbox_id
             for name in self._directory.add_members(members, mailbox_id):
                 self.reconciler.remove_link(name)
+        for reply in replies:  # Only a later reply may list the sender of a bulk item.
             for item in reply.items:
                 try:
                     if opened := self._directory.open_item(item):

@@ -42,6 +42,8 @@ _MIN_BACKOFF = 0.1
 _MAX_BACKOFF = 3.0
 _PROBE_INTERVAL = 5.0
 _WARNING_INTERVAL = 30.0
+_BACKGROUND_CONNECTION_COUNT = 3
+"""For the mailbox's polls, and for the reader and the writer of its bulk lane."""
 
 
 def order_replicas(replicas: Sequence[ReplicaAddress], name: str) -> list[ReplicaAddress]:
@@ -185,6 +187,27 @@ class Transport:
             reply = decode_reply(response.body, ErrorReply)
             raise RejectedError(reply.code, reply.message, reply.round)
         return response
+
+    async def post_in_background(
+        self, replica: ReplicaAddress | None, path: str, body: bytes
+    ) -> bytes:
+        """Return the reply of `replica`, or raise `UnavailableError` or `OSError` without a retry.
+
+        None is the replica in use. The request has kept connections apart from the long poll's, and
+        a long timeout that saves interim replies.
+        """
+        target = replica or self._pools[self._pool_index]
+        if (pool := self._pools_by_url.get(key := f"{target.url}#background")) is None:
+            arguments = target.host, target.port, self._context, find_proxy(target.host)
+            pool = ConnectionPool(*arguments, _BACKGROUND_CONNECTION_COUNT, ResumingConnector)
+            self._pools_by_url[key] = pool
+        headers = {TIMEOUT_HEADER: f"{MAX_INACTIVITY_TIMEOUT:g}"}
+        response = await pool.send_request(
+            "POST", path, [body], headers, inactivity_timeout=MAX_INACTIVITY_TIMEOUT
+        )
+        if response.status != 200:
+            raise UnavailableError(_describe_failure(response))
+        return response.body
 
     def _select_pools(self) -> None:
         """Use the current replicas. Requests in progress at a former one run to their end."""

@@ -2,6 +2,7 @@
 
 import hashlib
 from collections.abc import Iterator
+from typing import Literal
 
 import msgspec
 import numpy as np
@@ -21,6 +22,10 @@ class Request(Schema):
     items: list[tuple[str, bytes]] = []
     note: bytes | None = None
     reads_note: bool = False
+    reads: Literal["all", "prompt", "bulk", "nothing"] = "all"
+    is_bulk: bool = False
+    next_recipients: list[str] = []
+    next_byte_count: int = 0
 
 
 def check_mailbox(record: Record) -> Iterator[str]:
@@ -34,6 +39,8 @@ def check_mailbox(record: Record) -> Iterator[str]:
         except msgspec.DecodeError as error:
             yield f"{exchange.client} sent unexpected content to the mailbox: {error}"
             continue
+        if unknown := {*request.next_recipients} - {*enrollments.changes}:
+            yield f"{exchange.client} announced items for {sorted(unknown)}, which are no banks"
         ciphertexts.update(filter(None, [request.note]))
         items = [(exchange.client, recipient, content) for recipient, content in request.items]
         if exchange.status == 200:

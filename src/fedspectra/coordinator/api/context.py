@@ -9,7 +9,6 @@ from typing import NamedTuple
 from fedspectra.coordinator.concurrency import MemoryBudget
 from fedspectra.coordinator.dashboard.budget import TimeBudget
 from fedspectra.coordinator.http.messages import Request, Response
-from fedspectra.coordinator.mailbox import Mailbox
 from fedspectra.coordinator.replica import Replica
 from fedspectra.pki.role import Role
 from fedspectra.pki.signing import HeaderSigner
@@ -28,7 +27,6 @@ class ApiContext:
     def __init__(self, replica: Replica) -> None:
         self.replica = replica
         self.upload_budget = MemoryBudget(UPLOAD_BUDGET_BYTES)
-        self.mailbox = Mailbox()
         self.dashboard_budget = TimeBudget()
         self.response_counts: Counter[int] = Counter()
         self._signer: tuple[KeySet, HeaderSigner] | None = None

@@ -1,12 +1,17 @@
-"""The mailbox's endpoint. One healthy replica keeps the mailbox, and the others forward to it."""
+"""The mailbox's endpoints, and the admission of its bulk lane to the replica's link."""
 
-import time
+import logging
+from typing import TypeVar
 
 import msgspec
 
 from fedspectra.coordinator.api.context import ApiContext, RouteTable
 from fedspectra.coordinator.http.messages import Request, Response
-from fedspectra.coordinator.mailbox_forwarding import PEER_MAILBOX_PATH, ForwardedRequest
+from fedspectra.coordinator.mailbox_forwarding import (
+    PEER_MAILBOX_PATH,
+    PEER_MEMBERS_PATH,
+    ForwardedRequest,
+)
 from fedspectra.coordinator.work import charge_tokens
 from fedspectra.protocol.errors import ProtocolError
 from fedspectra.protocol.limits import ENTRIES_PER_TOKEN
@@ -14,52 +19,82 @@ from fedspectra.protocol.mailbox import (
     MAILBOX_PATH,
     MAX_BATCH_BYTES,
     MAX_MAILBOX_REQUEST_BYTES,
-    UNREACHABLE_NOTE,
+    PROMPT_BATCH_BYTES,
+    MailboxCursor,
     MailboxReply,
     MailboxRequest,
 )
 
-ROUTES = RouteTable()
+logger = logging.getLogger(__name__)
 
-_REQUEST_DECODER = msgspec.msgpack.Decoder(MailboxRequest)
+ROUTES = RouteTable()
+T = TypeVar("T")
 
 
 @ROUTES.add_route("POST", MAILBOX_PATH, "bank")
 async def post_items(context: ApiContext, request: Request) -> Response:
+    """A bank's next request in the bulk lane ends its transfer there, and so admits another."""
     replica, bank = context.replica, request.identity.name
-    message = _decode_request(body := await request.read_body(MAX_MAILBOX_REQUEST_BYTES))
-    charge_tokens(len(message.items) / ENTRIES_PER_TOKEN)
-    names = replica.config.configuration.current.names
-    # Aggregation prefers the first replica, so the mailbox prefers the last.
-    host = next(filter(replica.health.is_healthy, reversed(names)), replica.config.name)
-    if host == replica.config.name:
-        return Response([_apply_request(context, bank, message)])
-    reply = await replica.mailbox_forwarder.forward_request(host, bank, body)
-    # Without one, the items count as lost. An error would move the bank's rounds too.
-    failure = MailboxReply(cursor=message.cursor, note=UNREACHABLE_NOTE)
-    return Response([reply or msgspec.msgpack.encode(failure)])
+    uploads, downloads = replica.load.bulk_uploads, replica.load.bulk_downloads
+    request.check_length(MAX_MAILBOX_REQUEST_BYTES)
+    if request.content_length > PROMPT_BATCH_BYTES:
+        uploads.finish_transfer(bank)
+        await uploads.start_transfer(bank, request.content_length)
+    message = _decode_request(await request.read_body(MAX_MAILBOX_REQUEST_BYTES))
+    charge_tokens((len(message.items) + len(message.next_recipients)) / ENTRIES_PER_TOKEN)
+    if reads_bulk := message.reads in ("all", "bulk"):
+        downloads.finish_transfer(bank)
+    reply = await replica.mailbox_router.route_request(bank, message)
+    if message.is_bulk:
+        uploads.finish_transfer(bank)
+    if message.next_byte_count and not {*message.next_recipients} <= {*reply.refused}:
+        await uploads.start_transfer(bank, message.next_byte_count)
+    if reads_bulk and reply.has_more:
+        await downloads.start_transfer(bank, sum(item.byte_count for item in reply.items))
+    return Response([_encode_reply(bank, message, reply)])
 
 
 @ROUTES.add_route("POST", PEER_MAILBOX_PATH, "replica")
 async def post_forwarded_items(context: ApiContext, request: Request) -> Response:
+    """A replica of release 0.4 forwards whole requests, and all of them to one replica."""
     body, byte_count = await request.read_body(2 * MAX_MAILBOX_REQUEST_BYTES), 0
     replies: list[bytes] = []
-    for bank, content in msgspec.msgpack.decode(body, type=list[ForwardedRequest]):
+    for bank, content in _decode_message(body, list[ForwardedRequest]):
         if byte_count >= MAX_BATCH_BYTES:
             break
-        replies.append(_apply_request(context, bank, _decode_request(content)))
+        message = _decode_request(content)
+        reply = context.replica.mailbox_router.apply_request(bank, message)
+        replies.append(_encode_reply(bank, message, reply))
         byte_count += len(replies[-1])
     return Response([msgspec.msgpack.encode(replies)])
 
 
-def _decode_request(body: bytes) -> MailboxRequest:
+@ROUTES.add_route("POST", PEER_MEMBERS_PATH, "replica")
+async def list_members(context: ApiContext, request: Request) -> Response:
+    cursor = _decode_message(await request.read_body(), MailboxCursor)
+    result = context.replica.mailbox_router.mailbox.list_new_members(cursor)
+    return Response([msgspec.msgpack.encode(result)])
+
+
+def _decode_message(body: bytes, message_type: type[T]) -> T:
     try:
-        return _REQUEST_DECODER.decode(body)
+        return msgspec.msgpack.decode(body, type=message_type)
     except ValueError as error:
         raise ProtocolError(f"the mailbox request is malformed: {error}") from None
 
 
-def _apply_request(context: ApiContext, bank: str, message: MailboxRequest) -> bytes:
-    enrollments = context.replica.state.enrollments
-    reply = context.mailbox.handle_request(bank, message, enrollments, time.monotonic())
+def _decode_request(body: bytes) -> MailboxRequest:
+    message = _decode_message(body, MailboxRequest)
+    is_large = len(body) > PROMPT_BATCH_BYTES
+    return msgspec.structs.replace(message, is_bulk=True) if is_large else message
+
+
+def _encode_reply(bank: str, message: MailboxRequest, reply: MailboxReply) -> bytes:
+    if reply.refused and message.reads == "all":
+        logger.warning(
+            "the mailbox drops the items of %s for %d recipients, whose queues are full or "
+            "unreachable, because release 0.4 cannot post them again",
+            *(bank, len(reply.refused)),
+        )
+        reply = msgspec.structs.replace(reply, refused=[])
     return msgspec.msgpack.encode(reply)

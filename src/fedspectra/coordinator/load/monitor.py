@@ -8,6 +8,7 @@ import time
 from collections import deque
 from collections.abc import Callable, Iterator
 
+from fedspectra.coordinator.load.background import BackgroundWindow
 from fedspectra.coordinator.load.capacity import CapacityMeter
 from fedspectra.coordinator.load.links import Direction, LoadReport, PeerLink
 from fedspectra.coordinator.load.saturation import MIN_LIMITED_TIME, LinkSaturation
@@ -37,6 +38,9 @@ class LoadMonitor:
         self.downloads = TransferWindow(is_bank_traffic=True)
         self.copies = TransferWindow()
         """The segments that this replica sends to its peers."""
+        self.bulk_uploads = BackgroundWindow(self._is_link_needed)
+        self.bulk_downloads = BackgroundWindow(self._is_link_needed)
+        """The mailbox's bulk lane."""
         self.bank_count = 0
         self.saturation, self.capacity = LinkSaturation(), CapacityMeter()
         self.slowness = SlownessTracker()
@@ -150,7 +154,13 @@ class LoadMonitor:
         return name not in self.links or self.links[name].is_silent(grace_period)
 
     def _is_idle(self) -> bool:
-        return not self.is_transferring()
+        is_bulk_idle = not (self.bulk_uploads.active_bytes or self.bulk_downloads.active_bytes)
+        return is_bulk_idle and not self.is_transferring()
+
+    def _is_link_needed(self) -> bool:
+        """Return whether a round's transfers wait, here or on a limited link of any replica."""
+        windows = self.uploads, self.downloads, self.copies
+        return any(window.waiters for window in windows) or self.is_busy()
 
     def _sample_event_loop(self) -> None:
         now, cpu_time = time.monotonic(), time.process_time()
@@ -174,6 +184,8 @@ class LoadMonitor:
         for direction, window in windows.items():
             state = min((each.estimate_state(direction) for each in links), default=LinkState.CLEAR)
             window.observe_link(state, is_limited, proven_bytes)
+            bulk_window = self.bulk_uploads if direction == "inbound" else self.bulk_downloads
+            bulk_window.observe_state(state)
             # Probes in progress are also late if the peers' event loops are.
             is_measured = any(each.get_measured_state(direction) for each in links)
             is_congested |= is_measured and state is LinkState.CONGESTED

@@ -1,0 +1,116 @@
+"""The bank's end of the mailbox, against three replicas."""
+
+import asyncio
+import contextlib
+from collections import Counter
+
+import pytest
+
+from fedspectra.client import mailbox as client_module
+from fedspectra.client.mailbox import MailboxClient
+from fedspectra.client.participant import Participant
+from fedspectra.coordinator import mailbox as mailbox_module
+from fedspectra.coordinator.load import background
+from fedspectra.coordinator.mailbox_forwarding import MailboxRouter
+from fedspectra.protocol.mailbox import BulkItem, Item
+from fedspectra.transport import ConnectionPool
+from tests.support.coordinator.cluster import run_cluster
+from tests.support.polling import wait_until
+
+NAMES = [f"bank-{index}" for index in range(8)]
+HISTORY = bytes(20_000)
+
+
+@contextlib.asynccontextmanager
+async def run_clients(directory, monkeypatch):
+    monkeypatch.setattr(client_module, "_MIN_RETRY_DELAY", 0.05)
+    monkeypatch.setattr(client_module, "_MAX_RETRY_DELAY", 0.2)
+    async with contextlib.AsyncExitStack() as stack:
+        cluster = await stack.enter_async_context(
+            run_cluster(directory, dict.fromkeys(NAMES, 100), replica_count=3)
+        )
+        for replica in cluster.replicas.values():  # A busy machine must not move a queue.
+            monkeypatch.setattr(replica.health, "is_healthy", lambda name: True)
+        tasks, clients = await stack.enter_async_context(asyncio.TaskGroup()), {}
+        for name in NAMES:
+            participant = Participant(cluster.get_kit_directory(name), directory / "state" / name)
+            clients[name] = MailboxClient(await stack.enter_async_context(participant), tasks)
+            stack.callback(clients[name].cancel_tasks)
+            await clients[name].exchange_items([])
+        yield cluster, clients
+
+
+async def receive_items(client, item_count):
+    items = []
+    async with asyncio.timeout(60):
+        while len(items) < item_count:
+            await client.exchange_items([])
+            items += [item for reply in client.take_replies() for item in reply.items]
+            await asyncio.sleep(0.02)
+    return items
+
+
+@pytest.mark.parametrize("is_replica_reachable", [True, False])
+async def test_histories_are_forwarded_only_if_their_replica_is_unreachable(
+    tmp_path, monkeypatch, is_replica_reachable
+):
+    forwarded_items, forward_request = [], MailboxRouter._forward_request
+    monkeypatch.setattr(
+        MailboxRouter,
+        "_forward_request",
+        lambda *each: forwarded_items.extend(each[-1].items) or forward_request(*each),
+    )
+    async with run_clients(tmp_path, monkeypatch) as (cluster, clients):
+        send_request = ConnectionPool.send_request
+
+        async def send_to_reachable(pool, method, path, *arguments, **options):
+            if path.startswith("/v1/") and pool.port == cluster.addresses[1].port:
+                raise ConnectionError("injected partition")
+            return await send_request(pool, method, path, *arguments, **options)
+
+        if not is_replica_reachable:
+            monkeypatch.setattr(ConnectionPool, "send_request", send_to_reachable)
+        for client in clients.values():
+            await client.exchange_items([BulkItem(name, HISTORY) for name in NAMES])
+        for client in clients.values():
+            assert {item.bank for item in await receive_items(client, len(NAMES))} == {*NAMES}
+        assert bool(forwarded_items) != is_replica_reachable
+
+
+async def test_refused_items_wait_in_order_and_are_not_uploaded_in_vain(tmp_path, monkeypatch):
+    monkeypatch.setattr(mailbox_module, "BULK_CAPACITY_BYTES", 25 * len(HISTORY))
+    monkeypatch.setattr(client_module, "_MIN_BULK_BYTES", 0)
+    uploads, refusals, post_request = Counter(), [], Participant.post_in_background
+
+    async def post_and_count(participant, replica, request):
+        uploads.update(item.content for item in request.items)
+        refusals.extend((reply := await post_request(participant, replica, request)).refused)
+        return reply
+
+    monkeypatch.setattr(Participant, "post_in_background", post_and_count)
+    async with run_clients(tmp_path, monkeypatch) as (_, clients):
+        (sender, absent, *others), contents = NAMES, [HISTORY, b"2" + HISTORY, b"live"]
+        client = clients[sender]
+        await client.exchange_items([BulkItem(absent, contents[0])])
+        await wait_until(lambda: not client.list_waiting_recipients())
+        await client.exchange_items([BulkItem(absent, contents[1]), Item(absent, contents[2])])
+        await client.exchange_items([BulkItem(name, b"other") for name in others])
+        await wait_until(lambda: len(refusals) > 2 and client.list_waiting_recipients() == {absent})
+        assert await receive_items(clients[absent], 3) == [Item(sender, i) for i in contents]
+        assert [uploads[each] for each in contents] == [1, 1, 1]
+
+
+async def test_bulk_lane_waits_for_a_round_and_the_prompt_lane_does_not(tmp_path, monkeypatch):
+    monkeypatch.setattr(background, "_MAX_DELAY", 600)
+    async with run_clients(tmp_path, monkeypatch) as (cluster, clients):
+        loads, (sender, other, recipient) = [i.load for i in cluster.replicas.values()], NAMES[:3]
+        for load in loads:
+            load.is_busy = lambda: True
+        await clients[sender].exchange_items([BulkItem(recipient, 2 * HISTORY)])
+        await wait_until(lambda: any(each.bulk_uploads.waiters for each in loads))
+        await clients[other].exchange_items([Item(recipient, b"live")])
+        assert await receive_items(clients[recipient], 1) == [Item(other, b"live")]
+        assert clients[sender].list_waiting_recipients() == {recipient}
+        for load in loads:
+            del load.is_busy
+        assert await receive_items(clients[recipient], 1) == [Item(sender, 2 * HISTORY)]
