@@ -36,7 +36,8 @@ class Bundle(msgspec.Struct, array_like=True, omit_defaults=True):
     def has_history(self) -> bool:
         """Whether it starts a pair's counts or hashes, and so is outside a round's budget."""
         update = self.counts.update if self.counts else None
-        return bool(update and update.is_history) or any(i.is_history for i in self.hashes)
+        starts_hashes = any(each.is_history or not each.peer_session for each in self.hashes)
+        return bool(update and update.is_history) or starts_hashes
 
 
 _decoder = msgspec.msgpack.Decoder(Bundle)
