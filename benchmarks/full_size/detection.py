@@ -13,11 +13,12 @@ Entries = list[tuple[Event, Event]]
 def measure_evidence_delays(results: Results, source: str) -> dict[int, list[int | None]]:
     """Return, by round, how many rounds later the evidence of each update's snapshot was counted.
 
-    Only a bank's first update with a snapshot is measured. None means that it was never counted.
+    Only a bank's first update with a snapshot is measured, and its first snapshot, which has no
+    live rows, is not. None means that the evidence was never counted.
     """
     delays = defaultdict(list)
     for entries in _group_entries(results).values():
-        snapshot = -1
+        snapshot = entries[0][1]["snapshot"]
         for index, (manifest, entry) in enumerate(entries):
             if entry["snapshot"] == snapshot:
                 continue

@@ -69,13 +69,13 @@ def _report_processes(results: Results) -> dict[str, object]:
 def _report_evidence(results: Results, source: str) -> float | None:
     """Return the share of new snapshots whose evidence was at most a round late.
 
-    It omits the first round, which has no live rows, and the last, which has no successor.
+    It omits the last round, which has no successor.
     """
     print(f"\nNew snapshots by the rounds until their {source} evidence counted (None: never)")
     measured = []
     for number, delays in measure_evidence_delays(results, source).items():
         print(f"  round {number}: {dict(Counter(delays).most_common())}")
-        measured += delays * (1 < number < results.manifests[-1]["round"])
+        measured += delays * (number < results.manifests[-1]["round"])
     return round(sum(each in (0, 1) for each in measured) / len(measured), 4) if measured else None
 
 
@@ -84,7 +84,7 @@ def _report_flags(results: Results) -> dict[str, object]:
     for title, rows in (("Faulty banks", faults), ("Flagged healthy banks", false_flags)):
         print(f"\n{title}: {len(rows)}")
         for row in rows:
-            print("  " + ", ".join(f"{key} {value}" for key, value in row.items()))
+            print("  " + ", ".join(f"{key}={value}" for key, value in row.items()))
     return {
         "faulty": len(faults),
         "rounds_to_flag": dict(Counter(each.get("rounds_to_flag") for each in faults)),

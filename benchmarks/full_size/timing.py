@@ -191,10 +191,16 @@ class RoundTiming:
 
 
 def measure_part_latencies(results: Results) -> dict[int, list[float]]:
-    """Return, by part, the seconds from each bank's delivery to the scores of changed accounts."""
+    """Return, by part, the seconds from each bank's delivery to the scores of changed accounts.
+
+    A part that precedes the bank's first scores belongs to its history.
+    """
     latencies = defaultdict(list)
     for events in results.banks.values():
-        for delivery in select_events(events, "delivery"):
+        first_time = min(
+            (each["end"] for each in select_events(events, "scores")), default=math.inf
+        )
+        for delivery in select_events(events, "delivery", first_time):
             time = delivery["end"]
             if scores := select_events(events, "scores", time, time + SLOT_SECONDS, shards=0):
                 latencies[delivery["part"]].append(scores[0]["end"] - time)

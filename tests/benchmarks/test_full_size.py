@@ -148,13 +148,13 @@ def test_flags_before_the_onset_are_false():
 
 def test_evidence_is_late_by_the_rounds_until_its_snapshot_counts():
     results = create_results()
-    for bank, snapshot in ((0, 2), (1, 1)):
+    for bank, snapshot in ((0, 3), (1, 2)):
         evidence = {"matching": {"intervals": [{"snapshot": snapshot}]}}
-        get_contributors(results, 2)[bank]["evidence"] = evidence
+        get_contributors(results, 3)[bank]["evidence"] = evidence
 
     delays = measure_evidence_delays(results, "matching")
 
-    assert delays == {1: [1, 1, None], 2: [0, None, None], 3: [None] * 3}
+    assert delays == {2: [1, 1, None], 3: [0, None, None]}
 
 
 def test_counterparties_hold_the_same_rows_also_in_the_large_part():
