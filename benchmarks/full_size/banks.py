@@ -1,15 +1,17 @@
 """The supervisor of one machine's banks: their tables, their clients and their deliveries."""
 
 import asyncio
+import contextlib
+import json
 import multiprocessing
 import os
 import shutil
 import sys
-from collections.abc import Awaitable, Sequence
+from collections.abc import Awaitable, Iterable, Sequence
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
-from benchmarks.full_size.events import write_event
+from benchmarks.full_size.events import select_events, write_event
 from benchmarks.full_size.machine import FEDSPECTRA, Machine, SupervisedProcess, sleep_until
 from benchmarks.full_size.plan import Plan, get_bank_id
 from benchmarks.full_size.workload import Workload, get_hidden_path
@@ -62,12 +64,27 @@ async def _supervise_banks(
         writers.shutdown(wait=False)
         if plan.restart_round is not None:
             await operator.wait_for_version(plan.restart_round - 1)
+            await _wait_for_update(clients.values(), plan.restart_round - 1)
             for bank in filter(plan.is_restarted, banks):
                 clients[bank].kill_processes(0, round=plan.restart_round)
         await operator.wait_for_version(plan.rounds)
         await asyncio.sleep(plan.interval / 3)
         for task in bank_tasks:
             task.cancel()
+
+
+async def _wait_for_update(clients: Iterable[SupervisedProcess], base_version: int) -> None:
+    """Return once one of `clients` has trained on `base_version` or a later version."""
+    with contextlib.ExitStack() as stack:
+        paths = filter(Path.exists, (each.event_path for each in clients))
+        files = [stack.enter_context(path.open()) for path in paths]
+        while True:
+            lines = (line for file in files for line in file.readlines())
+            # A read during a write can return a part of a line.
+            events = (json.loads(each) for each in lines if each[0] + each[-1] == "{\n")
+            if any(each["base"] >= base_version for each in select_events(events, "update")):
+                return
+            await asyncio.sleep(0.02)
 
 
 async def _enroll_banks(plan: Plan, machine: Machine, banks: Sequence[int]) -> None:

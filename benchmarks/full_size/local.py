@@ -25,8 +25,8 @@ def run_locally(plan: Plan, directory: Path) -> Path:
         for index in range(_REPLICA_COUNT):
             command = [sys.executable, "-m", __package__, "replica", kits, data, output, str(index)]
             stack.callback(stack.enter_context(subprocess.Popen(command, cwd=REPOSITORY)).terminate)
-        # The first part is due in a minute or less.
-        start_time = int(time.time() + min(plan.interval, 60)) - SLOT_SECONDS
+        # The first part is due when the set-up has ended.
+        start_time = int(time.time() + min(1.5 * plan.interval, 150)) - SLOT_SECONDS
         run_banks(kits, [*range(plan.banks)], start_time, data, output)
         collect_record(kits, output)
     return output

@@ -56,7 +56,7 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     """In these rounds, SIGKILL ends that replica once a tenth of the banks have reported."""
     replica_downtime: float = 20.0
     restart_round: int | None = None
-    """SIGKILL ends 30% of the clients when the round before this one commits."""
+    """SIGKILL ends 30% of the clients in this round, once their machine's first update is ready."""
 
     @classmethod
     def read(cls, directory: Path) -> Self:

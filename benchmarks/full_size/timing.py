@@ -61,12 +61,13 @@ class BankRound:
 
 
 class RoundTiming:
-    """The round of `manifest`. Its period lasts until the next round starts."""
+    """The round of `manifest`. Its period begins early, as the banks compare their rows first."""
 
     def __init__(self, results: Results, manifest: Event) -> None:
         self._results, self._manifest, self.number = results, manifest, manifest["round"]
         self._start = results.round_starts[self.number]
-        self._end = results.round_starts.get(self.number + 1, math.inf)
+        end = results.round_starts.get(self.number + 1, math.inf)
+        self._period = [each - results.plan.interval / 4 for each in (self._start, end)]
         self._banks = dict(self._iter_bank_rounds())
         self._requests = self._select_bank_events("request", resource="mailbox")
 
@@ -142,23 +143,22 @@ class RoundTiming:
         for each in self._select_bank_events("step"):
             seconds[each["step"]] += (each["end"] - each["start"]) / len(self._results.banks)
         steps = ", ".join(f"{step} {mean:.2f}" for step, mean in seconds.most_common(6))
-        yield f"  Mean seconds in steps, until the next round: {steps}"
-        requests = self._requests
-        latencies = format_quantiles((e["end"] - e["start"] for e in requests), (50, 99, 100))
+        yield f"  Mean seconds in steps, in the round's period: {steps}"
+        requests, posts = self._requests, self._select_bank_events("post")
+        latencies = format_quantiles((e["end"] - e["start"] for e in posts), (50, 99, 100))
         failures = Counter(
             each.get("error", str(each["status"]))[:50]
             for each in requests
             if each["status"] != 200
         )
         yield (
-            f"  Mailbox: {len(requests)} requests, {latencies} s at half / 99% / last, "
+            f"  Mailbox: {len(requests)} requests, "
             f"{self._sum_mailbox_megabytes('sent')} MB in, "
             f"{self._sum_mailbox_megabytes('received')} MB out, failures {dict(failures)}"
         )
+        yield f"    {len(posts)} posts to the prompt lane: {latencies} s at half / 99% / last"
         peaks = [
-            max(
-                (e["rss_mib"] for e in select_events(v, "usage", self._start, self._end)), default=0
-            )
+            max((e["rss_mib"] for e in select_events(v, "usage", *self._period)), default=0)
             for v in self._results.replicas.values()
         ]
         yield f"  Peak RSS of each replica's processes: {peaks} MiB"
@@ -183,7 +183,7 @@ class RoundTiming:
         return [
             each
             for events in self._results.banks.values()
-            for each in select_events(events, name, self._start, self._end, **fields)
+            for each in select_events(events, name, *self._period, **fields)
         ]
 
     def _sum_mailbox_megabytes(self, key: str) -> float:

@@ -35,6 +35,7 @@ def install_hooks(path: Path) -> None:
     trace(Client, "produce_update", "update", _describe_update)
     trace(Participant, "_send_update", "receipt", _describe_receipt)
     trace(Participant, "_wait_for_commit", "commit", _describe_commit)
+    trace(Participant, "post_to_mailbox", "post", lambda reply, seconds: {})
     trace(VersionClient, "_verify_download", "download", _describe_download)
     trace(ConnectionPool, "send_request", "request", _describe_request)
     trace(ScoreDirectory, "publish_scores", "scores", _describe_scores)

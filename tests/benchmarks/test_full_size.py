@@ -28,7 +28,7 @@ def test_quick_run_traces_every_phase_and_keeps_the_promises(tmp_path):
     assert len(summary["rounds"][0]["download"]) == 3
     results = Results.read(tmp_path / "output")
     events = [each for bank_events in results.banks.values() for each in bank_events]
-    for name in ("observation", "update", "receipt", "commit", "download"):
+    for name in ("observation", "update", "receipt", "commit", "download", "post"):
         assert select_events(events, name), name
     assert select_events(events, "step", step="training")
     assert select_events(events, "request", resource="updates", status=200)
