@@ -2,19 +2,25 @@
 
 import zlib
 from collections import Counter, defaultdict
+from types import SimpleNamespace
 
 import msgspec
 import numpy as np
 import pytest
 
 from fedspectra.coordinator.mailbox import Mailbox
+from fedspectra.graph.transfers import TransferPart
+from fedspectra.matching.checkpoints import Checkpoints
 from fedspectra.matching.history_rows import (
     HISTORY_SLOTS,
     HistoryRows,
     decode_history,
     encode_history,
 )
+from fedspectra.matching.keys import PairKey
+from fedspectra.matching.peers import Peer
 from fedspectra.matching.sampling import RowSampler
+from fedspectra.protocol.evidence import DAY_SECONDS
 from fedspectra.reconciliation.session import Bundle
 from fedspectra.reconciliation.timeline import build_timeline
 from tests.support.matching import Consortium, create_payments
@@ -103,7 +109,7 @@ class Start:
         key = self.network.keys[item.bank].derive_pair_key(sender, self.network.keys[sender].offer)
         bundle = msgspec.msgpack.decode(key.decrypt_envelope(item.content[1:]), type=Bundle)
         update = bundle.counts and bundle.counts.update
-        kinds = ["hashes" for each in bundle.hashes if each.is_history]
+        kinds = ["hashes" for each in bundle.hashes if isinstance(each.rows, bytes)]
         return kinds + ["counts"] * bool(update and update.is_history)
 
 
@@ -137,3 +143,68 @@ def test_new_mailbox_ends_the_backoff_of_a_start():
     start.network.mailbox = Mailbox()
     start.run_steps(range(16, 21))
     assert all(20 in start.scored_steps[name] for name in start.series)
+
+
+def assert_all_rows_have_matched(start):
+    for session in start.network.sessions.values():
+        ledger = session.matching._exchange.matcher._ledger
+        assert len(set(ledger.rows["peer"][-30:])) == BANK_COUNT - 1
+        assert not len(ledger._pending.unmatched)
+
+
+@pytest.mark.parametrize(
+    ("event", "history_count"),
+    [("restart", 3), ("downtime", 3), ("correction", 6), ("two_restarts", 6)],
+)
+def test_restarted_bank_sends_its_history_again_only_if_that_has_changed(event, history_count):
+    start = Start().run_steps(range(6))
+    series, first_step = start.series["banka"], 6
+    if event == "downtime":
+        del start.series["banka"]
+        start.run_steps(range(6, first_step := 11)).series["banka"] = series
+    start.network.restart_bank("banka")
+    if event == "correction":
+        series.parts = (series.parts[0]._replace(digest="new"), *series.parts[1:])
+    if event == "two_restarts":
+        start.network.restart_bank("bankb")
+    start.counts.clear()
+    start.run_steps(range(first_step, 18))
+
+    assert start.counts["hashes"] == history_count
+    assert_all_rows_have_matched(start)
+    assert all(first_step + 3 in start.scored_steps[name] for name in start.series)
+
+
+def test_rows_that_arrive_with_the_next_sessions_first_envelope_are_kept():
+    start = Start().run_steps(range(6))
+    start.get_delay = lambda step, kinds: max(8 - step, 0)
+    # The peers get the rows of step 6 together with the first envelope of the new session.
+    start.run_steps([6]).network.sessions["banka"].matching._exchange = None
+    start.counts.clear()
+    start.run_steps(range(7, 14))
+    assert start.counts["hashes"] == BANK_COUNT - 1
+    assert_all_rows_have_matched(start)
+
+
+@pytest.mark.parametrize(
+    ("change", "expected_row"),
+    [("none", 120), ("expiry", 110), ("old_part", 120), ("recent_part", None), ("secret", None)],
+)
+def test_checkpoint_depends_on_the_parts_of_the_last_seven_days(change, expected_row):
+    def create_checkpoints(days, changed_day=None, secret=b"a"):
+        parts = [
+            TransferPart("", f"{day} {day == changed_day}", 10 * index, 10 * index + 10)
+            for index, day in enumerate(days)
+        ]
+        times = np.repeat(days, 10) * float(DAY_SECONDS)
+        graph = SimpleNamespace(transfer_parts=parts, get_column=lambda name: times)
+        return Checkpoints(graph, (), secret)
+
+    peer = Peer(0, "bankb", ("BANKB",), key=PairKey(bytes(32), "banka", "bankb"))
+    checkpoint = create_checkpoints(range(-2, 10)).compute_latest(peer)
+    later = create_checkpoints(
+        range(-1 if change == "expiry" else -2, 12),
+        {"old_part": -1, "recent_part": 3}.get(change),
+        b"b" if change == "secret" else b"a",
+    )
+    assert later.find_row(peer, checkpoint) == expected_row

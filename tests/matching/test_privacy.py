@@ -128,7 +128,6 @@ def test_offer_needs_the_certified_key_of_the_named_bank(consortium):
         (2, 99),
         (3, [5]),
         (7, -1),
-        (7, 0),
         (8, [0, 0, b""]),
         (9, [[0, 0, 0, False, False, b"x"]]),
         (9, b""),

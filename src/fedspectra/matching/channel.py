@@ -29,8 +29,9 @@ _STATUS_DELAY_SLOTS = 2
 class Channel:
     """This bank's end of the exchange with one peer.
 
-    A stream belongs to one session of each bank, and starts with the sender's history. An envelope
-    after a gap is dropped with its status, so a lost envelope makes no row due.
+    A stream belongs to one session of each bank, and starts with the sender's history, or with its
+    rows after those that the recipient has from an earlier stream. An envelope after a gap is
+    dropped with its status, so a lost envelope makes no row due.
 
     The mailbox keeps a pair's order, so only a later envelope proves a loss. A timeout therefore
     asks for an empty envelope, and a history that is merely delayed is not sent again.
@@ -38,20 +39,26 @@ class Channel:
     Args:
         level: The least sampling level that this bank accepts.
         key_kinds: The kinds of hashes that this bank can compute.
+        can_resume: Whether the peer may keep what it has from an earlier channel.
     """
 
-    def __init__(self, level: int, key_kinds: tuple[int, ...]) -> None:
+    def __init__(self, level: int, key_kinds: tuple[int, ...], can_resume: bool) -> None:
         self._session, self._peer_session = 1 + secrets.randbelow((1 << 32) - 1), 0
         self._former_sessions: deque[int] = deque(maxlen=8)
         self._own_level = self.level = level
-        self._own_key_kinds = key_kinds
+        self.own_key_kinds = key_kinds
+        self.key_kinds: tuple[int, ...] = ()
+        """Those that are matched. The owner narrows them when it gets the history."""
+        self._can_resume = can_resume
+        self._peer_checkpoint: int | None = None
+        """The end of the peer's rows that have arrived, also in its earlier sessions."""
         self._idle_round_count, self._retry_rounds = 0, RETRY_ROUNDS
         self._reset_streams()
 
     def _reset_streams(self) -> None:
-        self.key_kinds = self._own_key_kinds
-        """The kinds that this bank asks for. The owner narrows them once it has the history."""
         self.peer_key_kinds: tuple[int, ...] = ()
+        self.resume_checkpoint: int | None = None
+        """The peer has the bank's rows up to this, so that the later ones can replace a history."""
         self.sent_count = self.received_count = self._reported_count = 0
         self._unacknowledged: dict[int, tuple[Status, list[Group] | bytes]] = {}
         self._deferred: list[tuple[int, Group]] = []
@@ -67,6 +74,16 @@ class Channel:
         return self._peer_session != 0
 
     @property
+    def is_streaming(self) -> bool:
+        """Whether the peer's history has arrived, and its rows can still continue that."""
+        return self._peer_checkpoint is not None
+
+    @property
+    def requested_key_kinds(self) -> tuple[int, ...]:
+        """The kinds that this bank asks for."""
+        return self.key_kinds if self.received_count else self.own_key_kinds
+
+    @property
     def is_broken(self) -> bool:
         """Whether so much awaits an acknowledgement that this channel must be replaced."""
         byte_count = sum(len(group.hashes) for _, group in self._deferred)
@@ -80,16 +97,22 @@ class Channel:
         if envelope.session in self._former_sessions:
             return False
         if envelope.session != self._peer_session:
+            if not self.is_open and envelope.peer_session not in (0, self._session):
+                self._must_reply = True  # The peer's answer has the checkpoint.
+                return False
             self._former_sessions.append(self._peer_session)
-            self._peer_session, self.level = envelope.session, max(self._own_level, envelope.level)
+            if (level := max(self._own_level, envelope.level)) != self.level:
+                self._peer_checkpoint = None
+            self._peer_session, self.level = envelope.session, level
             self._reset_streams()
-            self.peer_key_kinds = self._own_key_kinds
+            self.peer_key_kinds = self.own_key_kinds
         if envelope.peer_session != self._session:
             self._must_reply = True
             if not envelope.peer_session and not self.sent_count:
                 self.peer_key_kinds = envelope.key_kinds
             return False
         self.peer_key_kinds = envelope.key_kinds
+        self.resume_checkpoint = envelope.peer_checkpoint if self._can_resume else None
         for sequence in [each for each in self._unacknowledged if each < envelope.received_count]:
             del self._unacknowledged[sequence]
         self._must_reply |= envelope.request == REPLY_REQUEST
@@ -99,8 +122,12 @@ class Channel:
             self._request = RESEND_REQUEST + envelope.resend_count
         if envelope.sequence != self.received_count or envelope.status is None:
             return False
+        if isinstance(envelope.rows, list) and not self.is_streaming:
+            return False
+        if isinstance(envelope.rows, bytes):
+            self.key_kinds = self.own_key_kinds
         self.received_count += 1
-        self._request = NO_REQUEST
+        self._request, self._peer_checkpoint = NO_REQUEST, envelope.status.checkpoint
         if envelope.rows:
             self._due_slot = envelope.status.slot + _STATUS_DELAY_SLOTS
         return True
@@ -161,11 +188,12 @@ class Channel:
             self._session,
             self._peer_session,
             self._own_level,
-            self.key_kinds,
+            self.requested_key_kinds,
             self.received_count,
             self._request,
             self._resend_count,
             sequence,
             status,
             rows,
+            None if self.received_count else self._peer_checkpoint,
         )

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from fedspectra.graph.version import Graph
 from fedspectra.matching.channel import Channel
+from fedspectra.matching.checkpoints import Checkpoints
 from fedspectra.matching.clocks import PeerClock, RowKinds
 from fedspectra.matching.collectors import CollectorTable
 from fedspectra.matching.envelopes import Envelope, Group, build_rows
@@ -36,6 +37,7 @@ class Exchange:
 
     Args:
         open_faults: See `Matcher`.
+        conditions: See `Checkpoints`.
     """
 
     def __init__(
@@ -45,7 +47,10 @@ class Exchange:
         slot: int,
         open_faults: dict[int, Fault],
         parameters: Parameters,
+        conditions: object,
     ) -> None:
+        self._conditions = conditions
+        self._checkpoints = Checkpoints(graph, conditions, directory.secret)
         self._directory, self._export_slot = directory, slot
         self._collectors = CollectorTable(graph.account_count)
         self.matcher = Matcher(slot, open_faults, self._collectors, parameters)
@@ -82,19 +87,26 @@ class Exchange:
         """
         directory, code_peers = self._directory, self._directory.map_codes(graph.bank_codes)
         has_export = start < graph.snapshot_row_count
+        if (self._row_count, start) != (graph.snapshot_row_count,) * 2:
+            self._checkpoints = Checkpoints(graph, self._conditions, directory.secret)
+            self._levels = None
         self.expired_row_count += (self._row_count or start) - start
         self._row_count = graph.snapshot_row_count
-        if has_export:
-            self._levels = None
         counterparties = self._replace_channels(graph, slot)
         accepted = _accept_envelopes(envelopes, slot)
         channels = {peer: peer.channel for peer in directory.keyed_peers if peer.channel}
         requests = {
-            peer.index: Request(peer.key, each.level, (*each.key_kinds, *each.peer_key_kinds))
+            peer.index: Request(
+                peer.key, each.level, each.requested_key_kinds + each.peer_key_kinds
+            )
             for peer, each in channels.items()
             if peer.key and each.is_open
         }
-        starting = {peer.index: each[0] for peer, each in accepted.items() if each[0].is_history}
+        starting = {
+            peer.index: each[0]
+            for peer, each in accepted.items()
+            if isinstance(each[0].rows, bytes)
+        }
         selected = {
             peer.index: requests[peer.index]
             for peer, each in channels.items()
@@ -113,7 +125,7 @@ class Exchange:
             counterparties += export.peers
 
         # The rows of a stream that has ended would stay unmatched.
-        streaming = {peer.index for peer, each in channels.items() if each.received_count}
+        streaming = {peer.index for peer, each in channels.items() if each.is_streaming}
         learned = dict.fromkeys(self._streaming_peers - streaming, PairHistory())
         self._streaming_peers = streaming
         for index, envelope in starting.items():
@@ -123,23 +135,49 @@ class Exchange:
             learned = learn_collectors(learned, self._collectors, slot, known.excluded_slots)
             awaited_count = len(requests) - len(streaming)
             self.matcher.replace_peers(learned, known, slot - self._export_slot, awaited_count)
+        if resumed := [
+            peer.index
+            for peer, stream in accepted.items()
+            if any(each.is_history and isinstance(each.rows, list) for each in stream)
+        ]:
+            self.matcher.resume_peers(resumed)
         # A history that this call has sampled has the rows of `export` already.
         self._add_rows(slot, export, accepted, starting.keys() & sampled.keys())
         kept = sampled if has_export else histories
-        self._histories = {index: each for index, each in kept.items() if index not in streaming}
+        awaiting = {peer.index for peer, each in channels.items() if not each.received_count}
+        self._histories = {index: kept[index] for index in kept.keys() & awaiting}
 
         directory.request_keys(counterparties)
-        results, status = [], self.matcher.get_status(known)
+        status, backlogs = self.matcher.get_status(known), self._sample_backlogs(graph, selected)
+        results = []
         for peer, channel in channels.items():
             rows: list[Group] | bytes
-            if peer.index in sampled and not channel.sent_count:
+            if peer.index in sampled and not (channel.sent_count or peer.index in backlogs):
                 rows = encode_history(sampled[peer.index].rows, channel.peer_key_kinds)
             else:
-                groups = export.groups.get(peer.index, [])
+                groups = backlogs.get(peer.index, export.groups.get(peer.index, []))
                 rows = [each for each in groups if each.key_kind in channel.peer_key_kinds]
-            created = channel.create_envelopes(status, rows, peer.name in deferred_names)
+            own_status = replace(status, checkpoint=self._checkpoints.compute_latest(peer))
+            created = channel.create_envelopes(own_status, rows, peer.name in deferred_names)
             results += [(peer, each) for each in created]
         return results
+
+    def _sample_backlogs(
+        self, graph: Graph, requests: dict[int, Request]
+    ) -> dict[int, list[Group]]:
+        """Return the rows that replace the history, for the peers of `requests` that can resume."""
+        by_start: dict[int, dict[int, Request]] = defaultdict(dict)
+        for index, request in requests.items():
+            peer = self._directory.peers[index]
+            assert peer.channel is not None
+            checkpoint = None if peer.channel.sent_count else peer.channel.resume_checkpoint
+            if checkpoint is not None and (start := self._checkpoints.find_row(peer, checkpoint)):
+                by_start[start][index] = request
+        backlogs, code_peers = {}, self._directory.map_codes(graph.bank_codes)
+        for start, selected in by_start.items():
+            groups = self._sampler.sample_backlog(graph, code_peers, selected, start)
+            backlogs |= {index: groups.get(index, []) for index in selected}
+        return backlogs
 
     def _replace_channels(self, graph: Graph, slot: int) -> list[int]:
         """Give a new channel to each peer that needs one.
@@ -161,7 +199,8 @@ class Exchange:
             code_peers = self._directory.map_codes(graph.bank_codes)
             self._levels = self._sampler.select_levels(graph, code_peers)
         for peer in peers:
-            peer.channel = Channel(self._levels.get(peer.index, 0), list_key_kinds(graph))
+            level = self._levels.get(peer.index, 0)
+            peer.channel = Channel(level, list_key_kinds(graph), peer.channel is None)
             peer.renewal_slot = None
         return list(self._levels)
 
@@ -182,7 +221,7 @@ class Exchange:
         rows["account"][rows["holder"] == OWN] = export.accounts
         is_matched = [
             (channel := self._directory.peers[peer].channel) is not None
-            and channel.received_count > 0
+            and channel.is_streaming
             and group.key_kind in channel.key_kinds
             and not (holder == OWN and peer in skipped)
             for peer, holder, _, group in groups
@@ -194,7 +233,7 @@ class Exchange:
 def _accept_envelopes(
     envelopes: Sequence[tuple[Peer, Envelope]], slot: int
 ) -> dict[Peer, list[Envelope]]:
-    """Return, by sender, those of `envelopes` that continue its present stream, in order.
+    """Return, by sender, those of `envelopes` that follow its latest history, in order.
 
     Their slots are converted to the bank's clock, on which they have arrived in `slot`.
     """
@@ -202,7 +241,7 @@ def _accept_envelopes(
     for peer, envelope in envelopes:
         assert peer.channel is not None
         is_next = peer.channel.accept_envelope(envelope)
-        if peer.channel.received_count == is_next:  # The stream has started again.
+        if not peer.channel.is_streaming or (is_next and isinstance(envelope.rows, bytes)):
             accepted.pop(peer, None)
         if is_next:
             accepted[peer].append(envelope)
@@ -236,7 +275,7 @@ def _start_pair(
     history = decode_history(envelope.rows)
     rows = np.concatenate((own_rows, history.build_records(peer.index, PEER, envelope.status.slot)))
     key_kinds = np.concatenate((own.rows.key_kinds, history.key_kinds))
-    rows_by_kind = {kind: rows.compress(key_kinds == kind) for kind in peer.channel.key_kinds}
+    rows_by_kind = {kind: rows.compress(key_kinds == kind) for kind in peer.channel.own_key_kinds}
     pair = learn_pair(rows_by_kind, slot, known.excluded_slots)
     peer.channel.key_kinds = () if pair.key_kind is None else (pair.key_kind,)
     period = HISTORY_SLOTS if pair.row_count >= _MIN_BASELINE_ROWS else SLOTS_PER_DAY

@@ -126,6 +126,10 @@ class Matcher:
             self._counts[peer] = sum_healthy_counts(pair.counts, rates)
         self._baseline = compute_baseline(self._counts, self._parameters)
 
+    def resume_peers(self, peers: list[int]) -> None:
+        """Keep the baseline of the restarted `peers`, which no longer explain any earlier row."""
+        self._ledger.exclude_peers(peers)
+
     def _search_batch(self, known: KnownFaults, awaited_count: int) -> NDArray[np.float64]:
         """Return `find_history_faults` of the latest histories, and record those faults."""
         pairs = [each for each in self._batch.values() if each.key_kind is not None]

@@ -43,7 +43,7 @@ _MAX_EXCLUDED_SLOTS = 4 * SLOTS_PER_DAY
 class MatchingSession:
     """The matching state of the bank with `directory`. None of it is stored.
 
-    After a restart, a corrected part or an acceptance, the banks exchange their histories again.
+    After a restart, a corrected part or an acceptance, the peers send their histories again.
     """
 
     def __init__(self, directory: PeerDirectory, parameters: Parameters = PARAMETERS) -> None:
@@ -92,7 +92,7 @@ class MatchingSession:
             self._slot, self._conditions = slot, conditions
             self._clock = DataClock(find_latest_time(graph) or 0, slot)
             faults = _list_open_faults(incidents, _get_cursor(entry))
-            exchange = Exchange(self._directory, graph, slot, faults, self._parameters)
+            exchange = Exchange(self._directory, graph, slot, faults, self._parameters, conditions)
         self._slot = slot = max(self._slot, slot)
         row_kinds = self._clock.add_rows(graph, start, slot, start < earlier_parts[-1].stop)
         known = self._describe_incidents(incidents)
