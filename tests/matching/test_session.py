@@ -1,6 +1,8 @@
 """Which banks matching flags, through the real keys, envelopes, mailbox and accumulators."""
 
+import itertools
 import random
+from collections import defaultdict
 
 import polars as pl
 import pytest
@@ -154,6 +156,20 @@ def test_round_budget_delays_rows_but_flags_no_healthy_bank_and_hides_no_fault(m
     sizes = [size for each in consortium.network.request_bytes.values() for size in each[8:]]
     assert 500 < max(sizes) <= 600
     assert sum(step == 40 and name == "bankb" for step, name, _ in consortium.traffic) < 5
+
+
+@pytest.mark.parametrize(("first_step", "delay"), [(0, 9), (20, 9)])
+def test_lasting_delay_in_the_mailbox_is_no_clock_offset_and_flags_nobody(first_step, delay):
+    consortium, queue = Consortium(payments=create_payments(4, 200, 70)), defaultdict(list)
+    senders = itertools.cycle(consortium.series)
+
+    def delay_items(step, items):
+        sender = next(senders)
+        queue[sender, step + delay * (step >= first_step)] += items
+        return queue.pop((sender, step), [])
+
+    assert not consortium.run_steps(70, delay_items).get_incidents()
+    assert 70 in consortium.scored_steps["banka"]
 
 
 def test_bank_without_consent_gets_no_item_and_harms_nobody():

@@ -40,16 +40,19 @@ class Channel:
         level: The least sampling level that this bank accepts.
         key_kinds: The kinds of hashes that this bank can compute.
         can_resume: Whether the peer may keep what it has from an earlier channel.
+        slot: The present slot.
     """
 
-    def __init__(self, level: int, key_kinds: tuple[int, ...], can_resume: bool) -> None:
+    def __init__(self, level: int, key_kinds: tuple[int, ...], can_resume: bool, slot: int) -> None:
         self._session, self._peer_session = 1 + secrets.randbelow((1 << 32) - 1), 0
         self._former_sessions: deque[int] = deque(maxlen=8)
         self._own_level = self.level = level
         self.own_key_kinds = key_kinds
         self.key_kinds: tuple[int, ...] = ()
         """Those that are matched. The owner narrows them when it gets the history."""
-        self._can_resume = can_resume
+        self._can_resume, self._first_slot = can_resume, slot
+        self.answered_slot = slot
+        """The latest accepted envelope was created after the peer had read one of this slot."""
         self._peer_checkpoint: int | None = None
         """The end of the peer's rows that have arrived, also in its earlier sessions."""
         self._idle_round_count, self._retry_rounds = 0, RETRY_ROUNDS
@@ -60,7 +63,8 @@ class Channel:
         self.resume_checkpoint: int | None = None
         """The peer has the bank's rows up to this, so that the later ones can replace a history."""
         self.sent_count = self.received_count = self._reported_count = 0
-        self._unacknowledged: dict[int, tuple[Status, list[Group] | bytes]] = {}
+        self._unacknowledged: dict[int, tuple[Status, list[Group] | bytes, int]] = {}
+        """By sequence number: an envelope's `status`, `rows` and `received_count`."""
         self._deferred: list[tuple[int, Group]] = []
         """The groups that wait for an envelope, each with its slot."""
         self._request, self._resend_count = NO_REQUEST, 0
@@ -87,7 +91,7 @@ class Channel:
     def is_broken(self) -> bool:
         """Whether so much awaits an acknowledgement that this channel must be replaced."""
         byte_count = sum(len(group.hashes) for _, group in self._deferred)
-        for _, rows in self._unacknowledged.values():
+        for _, rows, _ in self._unacknowledged.values():
             byte_count += 0 if isinstance(rows, bytes) else sum(len(each.hashes) for each in rows)
         is_silent = len(self._unacknowledged) > _MAX_UNACKNOWLEDGED
         return is_silent or byte_count > _MAX_UNACKNOWLEDGED_BYTES
@@ -113,8 +117,9 @@ class Channel:
             return False
         self.peer_key_kinds = envelope.key_kinds
         self.resume_checkpoint = envelope.peer_checkpoint if self._can_resume else None
+        self.answered_slot = self._first_slot
         for sequence in [each for each in self._unacknowledged if each < envelope.received_count]:
-            del self._unacknowledged[sequence]
+            self.answered_slot = self._unacknowledged.pop(sequence)[0].slot
         self._must_reply |= envelope.request == REPLY_REQUEST
         # A gap from before the latest resend is being filled already.
         self._must_resend |= envelope.request == RESEND_REQUEST + self._resend_count
@@ -168,7 +173,7 @@ class Channel:
         self._resend_count += self._must_resend
         is_status_due = self._due_slot is not None and status.watermark >= self._due_slot
         if self.is_open and (rows or is_status_due or not self.sent_count):
-            self._unacknowledged[self.sent_count] = status, rows
+            self._unacknowledged[self.sent_count] = status, rows, self.received_count
             sequences.append(self.sent_count)
             self.sent_count += 1
             if is_status_due:
@@ -183,13 +188,14 @@ class Channel:
         return envelopes
 
     def _create_envelope(self, sequence: int) -> Envelope:
-        status, rows = self._unacknowledged.get(sequence, (None, []))
+        empty: tuple[None, list[Group], int] = None, [], self.received_count
+        status, rows, received_count = self._unacknowledged.get(sequence, empty)
         return Envelope(
             self._session,
             self._peer_session,
             self._own_level,
             self.requested_key_kinds,
-            self.received_count,
+            received_count,
             self._request,
             self._resend_count,
             sequence,

@@ -75,16 +75,28 @@ class DataClock:
 
 
 class PeerClock:
-    """The slots by which the bank's machine clock is ahead of one peer's."""
+    """The slots by which the bank's machine clock is ahead of one peer's.
+
+    An envelope's arrival bounds that from above, but can be delayed. Only a round trip bounds it
+    from below, and so tells a slow clock of the peer from a queue.
+    """
 
     def __init__(self) -> None:
         self._samples: deque[int] = deque(maxlen=_OFFSET_SAMPLE_COUNT)
+        self._lower_bound = -(1 << 30)
+
+    def record_answer(self, slot: int, peer_slot: int) -> None:
+        """Record that by its `peer_slot`, the peer had read what the bank sent in `slot`."""
+        self._lower_bound = max(self._lower_bound, slot - peer_slot)
 
     def estimate_offset(self, slot: int, peer_slot: int) -> int:
         """Return the offset, given that the peer's envelope of `peer_slot` has come in `slot`."""
         self._samples.append(slot - peer_slot)
-        offset = min(self._samples)
-        return offset if abs(offset) > _MAX_TRANSIT_SLOTS else 0
+        self._lower_bound = min(self._lower_bound, slot - peer_slot)
+        upper_bound = min(self._samples)
+        offset = min(upper_bound, self._lower_bound + _MAX_TRANSIT_SLOTS)
+        is_proven = offset > _MAX_TRANSIT_SLOTS or upper_bound < -_MAX_TRANSIT_SLOTS
+        return offset if is_proven else 0
 
 
 def _sample_times(graph: Graph, start: int, stop: int) -> NDArray[np.float64]:

@@ -173,7 +173,8 @@ class Exchange:
             checkpoint = None if peer.channel.sent_count else peer.channel.resume_checkpoint
             if checkpoint is not None and (start := self._checkpoints.find_row(peer, checkpoint)):
                 by_start[start][index] = request
-        backlogs, code_peers = {}, self._directory.map_codes(graph.bank_codes)
+        backlogs: dict[int, list[Group]] = {}
+        code_peers = self._directory.map_codes(graph.bank_codes)
         for start, selected in by_start.items():
             groups = self._sampler.sample_backlog(graph, code_peers, selected, start)
             backlogs |= {index: groups.get(index, []) for index in selected}
@@ -200,7 +201,7 @@ class Exchange:
             self._levels = self._sampler.select_levels(graph, code_peers)
         for peer in peers:
             level = self._levels.get(peer.index, 0)
-            peer.channel = Channel(level, list_key_kinds(graph), peer.channel is None)
+            peer.channel = Channel(level, list_key_kinds(graph), peer.channel is None, slot)
             peer.renewal_slot = None
         return list(self._levels)
 
@@ -244,6 +245,8 @@ def _accept_envelopes(
         if not peer.channel.is_streaming or (is_next and isinstance(envelope.rows, bytes)):
             accepted.pop(peer, None)
         if is_next:
+            assert envelope.status is not None
+            peer.clock.record_answer(peer.channel.answered_slot, envelope.status.slot)
             accepted[peer].append(envelope)
     for peer, stream in accepted.items():
         statuses = [each.status for each in stream if each.status]
