@@ -1,8 +1,13 @@
 """The baselines of the counts of constant and binary features."""
 
+import numpy as np
+import polars as pl
 import pytest
 
 from fedspectra.detection.accounts import AccountDetector, AccountRecord
+from fedspectra.graph.build import build_graph
+from fedspectra.protocol.signature import round_signature
+from fedspectra.signature.constant_features import measure_constant_features
 
 
 def list_alarms(*tables):
@@ -45,6 +50,25 @@ def test_negative_baseline_of_release_0_4_ends_with_a_healthy_table():
     assert not AccountDetector([]).assess_bank(record, {"constant_features": 0}, 2)[0].alarms
 
 
-@pytest.mark.xfail(strict=True, reason="a very rare flag still counts as constant")
-def test_empty_column_that_is_filled_with_a_rare_flag_is_no_fault():
-    assert list_alarms((1, 1, 0), (1, 1, 1)) == []
+def measure_table(second_column, first_column=None):
+    account_ids = np.arange(2000)
+    columns = {"a": account_ids + 2.0 if first_column is None else first_column, "b": second_column}
+    accounts = pl.DataFrame({"account_id": account_ids} | columns)
+    return measure_constant_features(build_graph(accounts, pl.DataFrame({"src": [0], "dst": [1]})))
+
+
+@pytest.mark.parametrize("flag_count", [0, 3, 15, 500])
+@pytest.mark.parametrize("peer_count", [0, 9])
+def test_empty_column_that_is_filled_with_a_flag_is_no_fault(flag_count, peer_count):
+    empty, flags = np.full(2000, np.nan), (np.arange(2000) < flag_count).astype(float)
+    detector = AccountDetector([measure_table(empty)] * peer_count)
+
+    def list_table_alarms(*tables):
+        record = AccountRecord()
+        for snapshot, scores in enumerate(tables):
+            record, _ = detector.assess_bank(record, round_signature(scores), snapshot)
+        return [*record.alarms]
+
+    assert list_table_alarms(measure_table(empty), measure_table(flags), measure_table(flags)) == []
+    # A number that turns into a flag beside the empty column has the same two counts.
+    assert "binary_features" in list_table_alarms(measure_table(empty), measure_table(empty, flags))

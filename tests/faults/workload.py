@@ -6,7 +6,13 @@ import zlib
 import numpy as np
 
 from fedspectra.protocol.model import ValidationMetrics
-from fedspectra.protocol.signature import ERROR_SUFFIX, FEATURE_SCHEMA, SIGNATURE_NAMES, ScoreReport
+from fedspectra.protocol.signature import (
+    EMPTY_FEATURES,
+    ERROR_SUFFIX,
+    FEATURE_SCHEMA,
+    SIGNATURE_NAMES,
+    ScoreReport,
+)
 from fedspectra.protocol.tensors import Tensors
 from fedspectra.protocol.update import Update
 
@@ -24,7 +30,7 @@ def create_parameters(value_count: int) -> Tensors:
 def create_scores(client: str, snapshot: int, is_repaired: bool) -> dict[str, float]:
     """Return a signature. Every tenth bank is corrupted in 4 of every 12 snapshots."""
     client_seed = zlib.crc32(client.encode())
-    names = [name for name in SIGNATURE_NAMES if name != FEATURE_SCHEMA]
+    names = [name for name in SIGNATURE_NAMES if name not in (FEATURE_SCHEMA, EMPTY_FEATURES)]
     count = len(names)
     level = 0.2 + 0.01 * np.random.default_rng(client_seed).normal(size=count)
     random = np.random.default_rng([client_seed, snapshot])

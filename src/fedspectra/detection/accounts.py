@@ -6,7 +6,7 @@ Each result describes the bank's present accounts table, so it is never added to
 import math
 from collections.abc import Callable, Collection, Sequence
 from dataclasses import dataclass
-from statistics import mode
+from statistics import median, mode
 
 from msgspec.structs import replace
 
@@ -18,6 +18,7 @@ from fedspectra.protocol.incident import Incident
 from fedspectra.protocol.manifest import Contribution
 from fedspectra.protocol.signature import (
     ACCOUNT_NAMES,
+    EMPTY_FEATURES,
     FEATURE_SCHEMA,
     FRAUD_LIST_ODDS,
     REVIEWED_FRAUD_LIST_ODDS,
@@ -117,7 +118,11 @@ class AccountDetector:
         self._schema = mode(
             [each[FEATURE_SCHEMA] for each in signatures if FEATURE_SCHEMA in each] or [0.0]
         )
-        values = stack_signatures([*filter(self._has_common_schema, signatures), {}], ACCOUNT_NAMES)
+        comparable = [*filter(self._has_common_schema, signatures)]
+        self._empty_count = median(
+            [each.get(EMPTY_FEATURES, 0) for each in comparable if "binary_features" in each] or [0]
+        )
+        values = stack_signatures([*comparable, {}], ACCOUNT_NAMES)
         centers, spreads = compute_center(values).ravel(), compute_spread(values).ravel()
         self._references = {
             name: (float(center), float(spread))
@@ -152,7 +157,8 @@ class AccountDetector:
             elif level >= 1 or name in record.alarms:
                 alarms[name] = first_snapshot = record.alarms.get(name, snapshot)
                 findings.append(create_alarm(name, test.kind, level, first_snapshot))
-        latest = {name: scores[name] for name in (*ACCOUNT_NAMES, FEATURE_SCHEMA) if name in scores}
+        names = (*ACCOUNT_NAMES, FEATURE_SCHEMA, EMPTY_FEATURES)
+        latest = {name: scores[name] for name in names if name in scores}
         return replace(record, latest=latest, baseline=baseline, alarms=alarms), findings
 
     def _has_common_schema(self, scores: Signature) -> bool:
@@ -163,6 +169,8 @@ class AccountDetector:
         is_compared = test.name not in record.accepted_names and self._has_common_schema(scores)
         if test.name in self._references and is_compared:
             center, spread = self._references[test.name]
+            if test.name == "binary_features":  # A feature that the others lack can be a flag.
+                center += max(self._empty_count - scores.get(EMPTY_FEATURES, 0), 0)
             references.append((center, max(spread, test.min_spread)))
         level = 0.0
         if test.name == "label_odds" and scores[test.name] == REVIEWED_FRAUD_LIST_ODDS:
@@ -185,9 +193,11 @@ def _adjust_baseline(record: AccountRecord, scores: Signature) -> Signature:
         for name in offsets.keys() & record.alarms.keys() & {*_COUNT_NAMES}:
             offsets[name] = max(offsets[name], 0)
     elif all(name in scores and name in record.latest for name in _COUNT_NAMES):
-        # An empty feature is constant but not binary. Filling it with flags reverses both.
+        # An empty feature is constant but not binary. Filling it with flags reverses both,
+        # but a very rare flag stays constant.
         binary_rise, constant_rise = (scores[name] - record.latest[name] for name in _COUNT_NAMES)
-        offsets = {"binary_features": max(min(binary_rise, -constant_rise), 0)}
+        filled_count = record.latest.get(EMPTY_FEATURES, 0) - scores.get(EMPTY_FEATURES, 0)
+        offsets = {"binary_features": max(min(binary_rise, max(-constant_rise, filled_count)), 0)}
     baseline = shift_signature(record.baseline, offsets)
     return baseline | {name: max(baseline[name], 0.0) for name in _COUNT_NAMES if name in baseline}
 

@@ -69,6 +69,8 @@ _SAMPLED_NAMES = (
 )
 """Statistics with a standard error that falls with `sampled_rows`."""
 ACCOUNT_NAMES = ("label_separation", "label_odds", "constant_features", "binary_features")
+EMPTY_FEATURES = "empty_features"
+"""The number of features without a value. It is absent if that is 0, and in release 0.4."""
 FRAUD_LIST_ODDS, REVIEWED_FRAUD_LIST_ODDS = -3.1, -3.2
 """`label_odds` of -3 that count the empty labels as 0: beside under 16 labels 0, or beside more."""
 COMPARISON_NAMES = ("lost_rows", "late_rows", "pair_retention", "pair_persistence")
@@ -83,7 +85,7 @@ STATISTIC_NAMES = (
 )
 SIGNATURE_NAMES = (
     *STATISTIC_NAMES,
-    *("sampled_rows", "sampled_labels", "volume_origin", FEATURE_SCHEMA),
+    *("sampled_rows", "sampled_labels", "volume_origin", FEATURE_SCHEMA, EMPTY_FEATURES),
     *(
         name + ERROR_SUFFIX
         for name in (*_SAMPLED_NAMES, "silent_sender_excess", "constant_features")
@@ -130,7 +132,7 @@ def round_signature(scores: Signature) -> Signature:
 
 def remove_window_scores(scores: Signature) -> Signature:
     """Return those of `scores` that a report has between two descriptions of a stream's window."""
-    names = ("degree_laplacian", "sampled_labels", FEATURE_SCHEMA, *ACCOUNT_NAMES)
+    names = ("degree_laplacian", "sampled_labels", FEATURE_SCHEMA, EMPTY_FEATURES, *ACCOUNT_NAMES)
     return {key: each for key, each in scores.items() if key.removesuffix(ERROR_SUFFIX) in names}
 
 

@@ -7,7 +7,7 @@ import numpy as np
 
 from fedspectra.arrays import Int64Array
 from fedspectra.graph.version import Graph
-from fedspectra.protocol.signature import FEATURE_SCHEMA, Signature
+from fedspectra.protocol.signature import EMPTY_FEATURES, FEATURE_SCHEMA, Signature
 from fedspectra.signature.sampling import choose_accounts
 
 SAMPLE_VALUE_COUNT = 1 << 18
@@ -36,7 +36,9 @@ def measure_constant_features(graph: Graph) -> Signature:
         np.count_nonzero((each >= MIN_VARYING_COUNT / 4) & (each < 2 * MIN_VARYING_COUNT))
         for each in (varying_counts, other_counts)
     )
+    empty_count = int(np.count_nonzero(known_counts == 0))
     return {
+        **({EMPTY_FEATURES: empty_count} if empty_count else {}),
         "constant_features": _count_constant(varying_counts),
         "binary_features": _count_constant(other_counts),
         "constant_features.error": _STEP_ERROR * math.sqrt(uncertain_count),

@@ -1,6 +1,7 @@
 """The sections "A round" and "Trust" of docs/weighting.md: the detector's state across versions."""
 
 import itertools
+import math
 import statistics
 from dataclasses import dataclass, field, replace
 
@@ -75,6 +76,9 @@ class Detector:
         for name in ACCOUNT_KINDS:
             values = [b.accounts.latest[name] for b in parent if name in b.accounts.latest]
             account_references[name] = compute_center(values), compute_spread(values)
+        tables = [b.accounts.latest for b in parent if "binary_features" in b.accounts.latest]
+        empty_counts = [each.get("empty_features", 0) for each in tables]
+        account_references["empty_features"] = statistics.median(empty_counts or [0])
         current = Round(settings["false_incident_rate"] ** -0.25, _compute_common_modes(parent))
 
         version, clients = manifest["version"], [entry["client_id"] for entry in entries]

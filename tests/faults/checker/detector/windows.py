@@ -136,6 +136,9 @@ class Accounts:
             sign * (scores.get(name, math.nan) - self.latest.get(name, math.nan))
             for sign, name in ((1, "binary_features"), (-1, "constant_features"))
         )
+        empty_count = scores.get("empty_features", 0)
+        if not math.isnan(fall):
+            fall = max(fall, self.latest.get("empty_features", 0) - empty_count)
         if rise > 0 and fall > 0 and "binary_features" in self.baseline:
             self.baseline["binary_features"] += min(rise, fall)
         findings, self.latest = [], scores
@@ -149,6 +152,8 @@ class Accounts:
                     is_common or is_sparse
                 ):
                     center, spread = references[name]
+                    if name == "binary_features":
+                        center += max(references["empty_features"] - empty_count, 0)
                     pairs.append((center, max(spread, 0.6 * (name == "label_odds"))))
                 levels = [_compute_level(name, scores, *p) for p in pairs if not math.isnan(p[0])]
                 if name == "label_odds" and scores[name] == -3.2:
