@@ -6,17 +6,13 @@ from fedspectra.protocol.evidence import Evidence, Interval, Score
 from fedspectra.weighting import create_initial_state, weigh_round
 from tests.support.weighting.rounds import create_contribution, create_policy
 
-MAY_BE_SIDE_EFFECT = pytest.mark.xfail(
-    reason="a later drop is accepted too, since it can be a side effect of the change", strict=True
-)
-
 
 @pytest.mark.parametrize(
     ("later_name", "expected"),
     [
         ("new_pairs", []),
         ("scaled_amounts", ["amount_scale"]),
-        pytest.param("id_gaps", ["drop"], marks=MAY_BE_SIDE_EFFECT),
+        ("id_gaps", ["drop"]),
     ],
 )
 def test_backlog_opens_only_an_incident_of_an_unrelated_kind(later_name, expected):
@@ -25,6 +21,24 @@ def test_backlog_opens_only_an_incident_of_an_unrelated_kind(later_name, expecte
         scores = {name: Score(6.0, rate=0.5)}
         interval = Interval(token=str(version), snapshot=1, weight=12, scores=scores)
         evidence = {"stream": Evidence(intervals=(interval,))}
+        updates = [create_contribution("a", base_version=version, evidence=evidence)]
+        weights = weigh_round(updates, state, create_policy(), version, ["a"] * version)
+        state = weights.state
+    accepted, *later = weights.contributors[0].incidents
+    assert accepted.is_accepted and [each.kind for each in later] == expected
+
+
+@pytest.mark.parametrize(("first_hour", "expected"), [(1, []), (2, ["drop"]), (5, ["drop"])])
+def test_drop_in_a_backlog_is_accepted_only_if_it_shows_from_the_start(first_hour, expected):
+    def create_interval(hour):
+        scores = {"new_pairs": Score(6.0, rate=0.5)}
+        scores |= {"silent_accounts": Score(6.0, rate=0.5)} if hour >= first_hour else {}
+        times = {"start_time": 10**6 + 3600 * hour, "end_time": 10**6 + 3600 * (hour + 1)}
+        return Interval(token=str(hour), snapshot=1, weight=12, scores=scores, **times)
+
+    state = create_initial_state()
+    for version, hours in enumerate([range(1), range(8)]):
+        evidence = {"stream": Evidence(intervals=tuple(map(create_interval, hours)))}
         updates = [create_contribution("a", base_version=version, evidence=evidence)]
         weights = weigh_round(updates, state, create_policy(), version, ["a"] * version)
         state = weights.state

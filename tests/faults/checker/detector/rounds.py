@@ -119,7 +119,9 @@ class Detector:
             if source in evidence:
                 for interval in bank.count_intervals(source, evidence[source]):
                     if entry["base_version"] < bank.accepted_version:
-                        interval = _remove_accepted_scores(interval, bank)
+                        interval = _remove_accepted_scores(
+                            interval, evidence[source]["intervals"], bank
+                        )
                     if source in ROW_SOURCES:
                         bank.scored_version = version
                     has_delivered |= source == "stream" and interval.get("weight", 1) > 0
@@ -219,14 +221,24 @@ def _transfer_alarms(bank: Bank, entry: dict) -> None:
                 window.previous_kind, window.is_superseded = kind, False
 
 
-def _remove_accepted_scores(interval: dict, bank: Bank) -> dict:
-    scores = {
-        name: score
-        for name, score in interval.get("scores", {}).items()
-        if name in STATISTICS
-        and STATISTICS[name].kind not in {"phantom", "drop", "stale", *bank.accepted_kinds}
-    }
-    return interval | {"scores": scores}
+def _remove_accepted_scores(interval: dict, intervals: list[dict], bank: Bank) -> dict:
+    ended_at = [each.ended_at for each in bank.incidents if each.is_accepted][-1]
+    ended_at = -math.inf if ended_at is None else ended_at
+    later = [i for i in intervals if "start_time" in i and i.get("end_time", ended_at) > ended_at]
+    hour_end = 3600 + max(min((each["start_time"] for each in later), default=ended_at), ended_at)
+    first = [each for each in later if each["start_time"] < hour_end]
+
+    def is_kept(name: str) -> bool:
+        kind, drift = STATISTICS[name].kind, STATISTICS[name].drift
+        if kind in {"stale", *bank.accepted_kinds}:
+            return False
+        total = sum(i.get("weight", 1) * i.get("scores", {}).get(name, [0])[0] for i in first)
+        is_elevated = total > drift / 2 * sum(each.get("weight", 1) for each in first)
+        is_early = interval.get("start_time", math.inf) < hour_end
+        return kind not in {"phantom", "drop"} or not (is_early or is_elevated)
+
+    scores = interval.get("scores", {}).items()
+    return interval | {"scores": {k: v for k, v in scores if k in STATISTICS and is_kept(k)}}
 
 
 def _accept_bank(bank: Bank, reference: Reference, version: int) -> None:

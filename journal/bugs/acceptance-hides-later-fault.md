@@ -1,0 +1,23 @@
+# `accept-baseline` for an offline bank also accepted a later phantom or drop
+
+Found by a model testing release 0.4. The first fix kept only the scores of unrelated kinds.
+
+**Symptom.** A drop that began after the acceptance, and before the bank returned, opened no incident.
+
+**Cause.** The backlog lost all scores of phantoms and drops, because most accepted changes move some of them too.
+
+**Fix.** A side effect shows from the backlog's start. So a phantom's or a drop's statistic keeps its scores after the first hour, unless it was elevated in that hour, or the accepted incident has its kind.
+
+Eight changes on the tests' `RunningBank`, seed 0. Each was accepted at its first flag or an hour later. The bank was offline for 3 hours, and a second fault began after 90 minutes:
+
+| Rule | Accepted changes that open another incident | Later faults that are found |
+|---|---|---|
+| Before: remove all phantoms and drops | None, by construction | None, by construction |
+| Remove only the accepted incident's kinds | 3 of 16, all accepted at their first flag | Not completed |
+| Also those of the first hour (chosen) | 0 of 16 | 8 of 14 |
+
+Five of the misses have a kind that the accepted incident also had. The other is a wrong mapping during scaled amounts, which was missed under both rules.
+
+**Not covered.** A later fault of an accepted kind, or within the first hour. A bank that learns of the acceptance before it reads its backlog fits its new baseline on those rows.
+
+**Test.** `tests/detection/test_acceptance.py`.
