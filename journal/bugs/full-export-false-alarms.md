@@ -1,0 +1,29 @@
+# Full exports were flagged after a local holiday, and at acquirers
+
+Found by a model that simulated 860 unseen banks with release 0.4. **Fixed for holidays at banks whose exports overlap; otherwise open.**
+
+**Symptom.** A holiday at a few banks opened a `drop` of `relative_volume` alone, which lasted while that day was in the window. Acquirers were flagged as `duplicate` from their first export.
+
+**Cause.** The volume test's margin had only the variation among all banks and the bank's own past, which a first local holiday is not in.
+
+**Fix.** If `lost_rows` shows that the rows shared with the last export are intact, only the new rows can have fallen. The margin then includes one of five working days, 0.2. A drop that is already flagged keeps the old margin.
+
+The consortia are those of `benchmarks.detection`, with 100 banks and two rounds per snapshot. In `held_out`, every seventh bank got a holiday of its own on the first working day after its second export. Cells are the percent of the healthy snapshots that are flagged,
+and of the faults that are flagged in any snapshot. The original 860 banks were not available. These runs also chose among the options, so they are not unused seeds.
+
+| Consortium | Before | 0.2 if the overlap is intact (chosen) | 0.3 if it is | 0.15 always | Routine copies of 8%, not 3% |
+|---|---|---|---|---|---|
+| `held_out` sliding, seed 1 | 1.09, 77.5 | 0.49, 76.4 | 0.49, 75.3 | 0.80, 76.4 | 1.09, 76.4 |
+| `held_out` sliding, seed 4 | 0.07, 80.7 | The same | The same | | 0.07, 79.6 |
+| `held_out` disjoint, seed 2 | 0.26, 64.7 | The same | The same | | 0.27, 61.2 |
+| `product` sliding, seed 1 | 0.21, 90.8 | The same | The same | | The same |
+| `economy` sliding, seed 1 | 0.94, 92.9 | The same | | 0.94, 91.7 | 0.72, 90.5 |
+| `economy` sliding, seed 3 | 2.02, 91.6 | The same | The same | | 1.46, 90.4 |
+| `economy` disjoint, seed 2 | 0.03, 86.8 | The same | The same | | 0.02, 83.1 |
+
+**Cost.** One of the about 600 faults is missed. A random drop of only the new rows must now cost about 20% of an export, unless ids, gaps, counts or control totals show it.
+
+**Open.** Without timestamps or an overlap, a holiday has the signature of a drop. An acquirer's first export has that of 6% copies. A larger routine size for copies cost up to 3.6 points of recall and removed at most a quarter
+of the false flags, so it was rejected. Most of those in `economy` are `double_pairs` after a payday, at banks without amounts. A count of rows per weekday, kept by the bank, could tell a holiday from a lasting drop, and was not built.
+
+**Test.** `tests/detection/test_windows.py`, with expected failures for the open cases.
