@@ -23,6 +23,17 @@ def test_clock_step_counts_until_the_feed_has_new_deadlines(monkeypatch, step):
     assert steps.measure_steps(Deadlines(6300 + step, 7800 + step)) == 0
 
 
+@pytest.mark.xfail(
+    reason="the offset of the clocks is not stored", raises=AssertionError, strict=True
+)
+def test_clock_step_while_the_client_is_stopped_counts(monkeypatch):
+    clocks = SimpleNamespace(time=lambda: 1000.0, monotonic=lambda: 0.0)
+    monkeypatch.setattr(clock_steps, "time", clocks)
+    clock_steps.ClockSteps().measure_steps(deadlines := Deadlines(1300, 2800))
+    clocks.time, clocks.monotonic = lambda: 4660.0, lambda: 60.0
+    assert clock_steps.ClockSteps().measure_steps(deadlines) == 3600
+
+
 def test_next_export_is_reported_from_the_origin_of_the_other_client():
     origin = SharedOrigin()
     own = {"relative_volume": 0.1, "volume_origin": 123_456.0}

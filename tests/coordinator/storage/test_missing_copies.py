@@ -46,3 +46,14 @@ async def test_unreadable_copy_does_not_count_as_a_missing_one(tmp_path):
             await cluster.replicas[0].read_blob(digest)
         with pytest.raises(UnavailableError, match="no answer from replica-1"):
             await cluster.replicas[1].read_blob(digest)
+
+
+@pytest.mark.xfail(reason="only the log names it", raises=AssertionError, strict=True)
+async def test_status_names_a_lost_file_of_an_earlier_version(tmp_path):
+    async with run_cluster(tmp_path, {"a": 1}) as cluster:
+        for version in range(3):
+            await cluster.run_round(version, "a")
+        digest = (await cluster.replicas[0].chain.read_header(1)).manifest_digest
+        cluster.replicas[0].store.disk.record_loss(digest)
+        status = await cluster.get_status()
+    assert digest in repr(status) or "lost" in status.round.reason

@@ -295,3 +295,34 @@ def test_renamed_key_of_accounts_is_reported_until_it_returns(bank, table, name)
         assert ["in place of" in each.message for each in bank.store.read_problems()] == (
             [True] * is_reported
         )
+
+
+@pytest.mark.xfail(
+    reason="only offsets tell which records are read", raises=InputError, strict=True
+)
+def test_mirror_with_other_offsets_is_read_after_the_spooled_records(bank):
+    bank.ingest_records(create_transfers([1, 2, 3]), age_seconds=60)
+    bank.cluster.recreate_topic("transfers")
+    bank.cluster.send_records("transfers", create_transfers([2, 3]), age_seconds=90)
+    bank.ingest_records(create_transfers([4]))
+    assert bank.read_amounts() == [1, 2, 3, 4]
+
+
+@pytest.mark.xfail(reason="release 0.4 spooled numbers as text", raises=AssertionError, strict=True)
+def test_decimal_comma_spares_the_numbers_that_release_0_4_has_spooled(bank):
+    bank.set_options(decimal_separator=",")
+    url = bank.create_url("transfers")
+    with lock_spool(url.spool_directory, str(url)) as spool:
+        spool.add_part(pl.DataFrame({"src": ["1"], "dst": ["2"], "amount": ["1.125"]}))
+        spool.commit()
+    bank.ingest_records([{"src": 1, "dst": 2, "amount": 3}])
+    assert bank.read_amounts() == [1.125, 3]
+
+
+@pytest.mark.xfail(reason="the spool lacks each part's offsets", raises=AssertionError, strict=True)
+def test_damaged_part_is_read_again_from_the_topic(bank):
+    for amount in (1, 2):
+        bank.ingest_records(create_transfers([amount]))
+    min(bank.directory.glob("spool/*/part-*")).write_bytes(b"damage")
+    bank.ingest_records(create_transfers([3]))
+    assert bank.store.read_problems() == ()
