@@ -41,6 +41,7 @@ logger = logging.getLogger(__name__)
 _MIN_BACKOFF = 0.1
 _MAX_BACKOFF = 3.0
 _PROBE_INTERVAL = 5.0
+_CLOSE_TIMEOUT = 0.5
 _WARNING_INTERVAL = 30.0
 _BACKGROUND_CONNECTION_COUNT = 3
 """For the mailbox's polls, and for the reader and the writer of its bulk lane."""
@@ -104,6 +105,7 @@ class Transport:
         """The replicas' latest advice, in seconds. It grows with their load."""
         self._probe: asyncio.Task[None] | None = None
         self._discovery: asyncio.Task[None] | None = None
+        self._confirmation: asyncio.Task[None] | None = None
 
     async def __aenter__(self) -> Self:
         return self
@@ -113,7 +115,8 @@ class Transport:
 
     async def close(self) -> None:
         """Close the connections."""
-        for task in filter(None, (self._probe, self._discovery)):
+        await self._wait_for_confirmation(_CLOSE_TIMEOUT)
+        for task in filter(None, (self._probe, self._discovery, self._confirmation)):
             task.cancel()
             await asyncio.wait([task])
         await asyncio.gather(*(pool.close() for pool in self._pools_by_url.values()))
@@ -156,6 +159,7 @@ class Transport:
             all_headers = {**(headers or {}), TIMEOUT_HEADER: f"{inactivity_timeout:g}"}
             if sequence := self.configuration.current.sequence:
                 all_headers[CONFIGURATION_HEADER] = str(sequence)
+            await self._wait_for_confirmation()
             if upload:
                 if upload.needs_admission or failures:
                     response = await send_request("GET", upload.admission_path, [], all_headers)
@@ -167,8 +171,9 @@ class Transport:
                 )
             response = await send_request(method, path, [body], all_headers)
             if ADMISSION_HEADER in response.headers:
-                with contextlib.suppress(OSError):
-                    await send_request("GET", CONFIRMATION_PATH)
+                self._confirmation = asyncio.create_task(
+                    _confirm_download(pool, inactivity_timeout)
+                )
             return response
 
         try:
@@ -208,6 +213,11 @@ class Transport:
         if response.status != 200:
             raise UnavailableError(_describe_failure(response))
         return response.body
+
+    async def _wait_for_confirmation(self, timeout: float | None = None) -> None:
+        """Wait until the confirmation of the latest download has freed its connection."""
+        if self._confirmation and not self._confirmation.done():
+            await asyncio.wait([self._confirmation], timeout=timeout)
 
     def _select_pools(self) -> None:
         """Use the current replicas. Requests in progress at a former one run to their end."""
@@ -318,6 +328,11 @@ class Transport:
                 continue
             if response.status == 200:
                 self._pool_index = 0
+
+
+async def _confirm_download(pool: ConnectionPool, inactivity_timeout: float) -> None:
+    with contextlib.suppress(OSError):
+        await pool.send_request("GET", CONFIRMATION_PATH, inactivity_timeout=inactivity_timeout)
 
 
 def _describe_failure(response: Response) -> str:
