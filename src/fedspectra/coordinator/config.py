@@ -35,7 +35,7 @@ from fedspectra.transport.configuration import ConfigurationStore
 
 GENESIS_FILE = "genesis.json"
 _PEER_CONNECTION_COUNT = 10
-"""One for each batch that can be in progress."""
+"""For the segments that share the window, and for the files of a version."""
 
 
 class Genesis(Message, frozen=True, kw_only=True):

@@ -67,6 +67,15 @@ class LoadMonitor:
         links = [link for link in self.links.values() if link.report]
         return any(not (link.is_local() and self.saturation.is_sufficient()) for link in links)
 
+    def is_latency_bound(self) -> bool:
+        """Return whether copies wait for round trips between sites, and for no link or disk."""
+        return (
+            any(link.report and not link.is_local() for link in self.links.values())
+            and self.get_saturated_time() <= MIN_LIMITED_TIME
+            and not self.slowness.has_slow_disk
+            and not any(each.has_slow_disk for each in self.list_reports())
+        )
+
     def start_round(self) -> None:
         """Note that a version has committed."""
         for window in (self.uploads, self.downloads, self.copies):

@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 from fedspectra.coordinator.concurrency import CoalescedCall, Signal
 from fedspectra.coordinator.load.monitor import LoadMonitor
-from fedspectra.coordinator.load.window import MIN_TRANSFER_COUNT
+from fedspectra.coordinator.load.window import INITIAL_LIMIT, MIN_TRANSFER_COUNT
 from fedspectra.coordinator.pipeline.validation import ValidatedUpdate
 from fedspectra.coordinator.rounds import admission
 from fedspectra.coordinator.rounds.admission import Admission, UpdateKey
@@ -33,9 +33,14 @@ from fedspectra.protocol.base import ClientId
 from fedspectra.protocol.errors import StorageError, UnavailableError
 from fedspectra.protocol.wire import Receipt, RejectedError
 
-_WORKER_COUNT = 10
+_WORKER_COUNT = 14
 _MAX_PARTIAL_BATCH_COUNT = 3
 """Further batches start only if they are full, so that small updates share a transaction."""
+_REMOTE_BATCH_INTERVAL = 0.03
+"""Between sites a batch mostly waits for round trips. On a link that is not limited, every worker
+may therefore have one, and they start this many seconds apart."""
+_PARALLEL_BATCH_COUNT = 8
+"""So many batches then share the window, because each connection is in TCP's slow start."""
 _INTERVAL_PER_RECORD = 0.0005
 """Each transaction makes etcd read all records of the round. So records that are not full start
 this many seconds apart per earlier one, and a round of 200 s has at most about 1,500."""
@@ -303,6 +308,8 @@ class Acceptor:
             if not (submissions := self._take_submissions(basis)):
                 continue
             interval = _INTERVAL_PER_RECORD * self._metadata.record_count
+            if self._load.is_latency_bound():
+                interval = max(interval, _REMOTE_BATCH_INTERVAL)
             self._next_partial_batch_at = time.monotonic() + interval
             failure = None
             self._active_batch_count += 1
@@ -328,7 +335,8 @@ class Acceptor:
             return not self._active_batch_count and (is_full or self._has_burst_ended())
         if self._load.copies.waiters:
             return False
-        return is_full or self._active_batch_count < _MAX_PARTIAL_BATCH_COUNT
+        has_room = self._active_batch_count < _MAX_PARTIAL_BATCH_COUNT
+        return is_full or has_room or self._load.is_latency_bound()
 
     def _has_burst_ended(self) -> bool:
         """Return whether arrivals pause after many updates, or the first has waited too long."""
@@ -346,9 +354,10 @@ class Acceptor:
         if self._load.is_disk_bound():
             max_bytes = _MAX_SEGMENT_BYTES
         elif self._load.needs_admission():
-            max_bytes = min(
-                int(self._load.copies.limit) // MIN_TRANSFER_COUNT, _MAX_REMOTE_BATCH_BYTES
-            )
+            limit = int(self._load.copies.limit)
+            max_bytes = min(limit // MIN_TRANSFER_COUNT, _MAX_REMOTE_BATCH_BYTES)
+            if self._load.is_latency_bound():
+                max_bytes = min(max_bytes, max(limit // _PARALLEL_BATCH_COUNT, INITIAL_LIMIT // 2))
         else:
             max_bytes = _MAX_BATCH_BYTES
         return min(max(max_bytes // update_bytes, 1), _MAX_BATCH_LENGTH)
