@@ -49,6 +49,7 @@ async def run_worker(directory, monkeypatch, post_to_mailbox):
     worker = counterparties.CounterpartyWorker(config, SimpleNamespace(run_step=run_step))
     participant = SimpleNamespace(
         client_id="a",
+        list_replicas=lambda bank: ["replica"],
         post_to_mailbox=post_to_mailbox,
         post_in_background=lambda replica, request: post_to_mailbox(request),
     )
@@ -144,7 +145,7 @@ async def test_start_of_a_pair_goes_on_between_rounds_and_polling_ends(tmp_path,
         return [] if is_final else [BulkItem("b", b"key")], None
 
     monkeypatch.setattr(counterparties, "_FIRST_POLL_DELAY", 0.02)
-    monkeypatch.setattr(counterparties, "_MAX_POLL_DELAY", 0.2)
+    monkeypatch.setattr(counterparties, "SLOT_SECONDS", 2)
     async with run_worker(tmp_path, monkeypatch, post_to_mailbox) as worker:
         worker._session.exchange_items = exchange_items
         follow_mailbox, is_idle = worker._follow_mailbox, asyncio.Event()
@@ -158,3 +159,29 @@ async def test_start_of_a_pair_goes_on_between_rounds_and_polling_ends(tmp_path,
         await run_round(worker, 1, None)
         await asyncio.wait_for(is_idle.wait(), 30)
     assert processed_items == [Item("b", b"late")]
+
+
+async def test_takeover_by_the_other_client_ends_the_polls_and_the_bulk_lane(tmp_path, monkeypatch):
+    is_posting, is_cancelled, is_idle = (asyncio.Event() for _ in range(3))
+
+    async def post_to_mailbox(request):
+        if request.reads == "bulk":
+            is_posting.set()
+            try:
+                await asyncio.Event().wait()
+            finally:
+                is_cancelled.set()
+        return MailboxReply(cursor=REPLY.cursor, has_bulk=True)
+
+    async with run_worker(tmp_path, monkeypatch, post_to_mailbox) as worker, asyncio.timeout(30):
+        follow_mailbox = worker._follow_mailbox
+
+        async def follow_until_idle(*arguments):
+            await follow_mailbox(*arguments)
+            is_idle.set()
+
+        worker._follow_mailbox = follow_until_idle
+        await run_round(worker, 1, None)
+        await is_posting.wait()
+        worker.observe_takeover("a:7")
+        await asyncio.gather(is_cancelled.wait(), is_idle.wait())

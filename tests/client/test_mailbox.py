@@ -35,7 +35,7 @@ async def run_clients(directory, monkeypatch):
         for name in NAMES:
             participant = Participant(cluster.get_kit_directory(name), directory / "state" / name)
             clients[name] = MailboxClient(await stack.enter_async_context(participant), tasks)
-            stack.callback(clients[name].cancel_tasks)
+            stack.callback(clients[name].close)
             await clients[name].exchange_items([])
         yield cluster, clients
 

@@ -25,6 +25,7 @@ from fedspectra.matching.keys import BankKey
 from fedspectra.matching.parameters import PARAMETERS
 from fedspectra.protocol.disagreement import Disagreement
 from fedspectra.protocol.errors import FedspectraError
+from fedspectra.protocol.evidence import SLOT_SECONDS
 from fedspectra.protocol.mailbox import Item, MailboxReply
 from fedspectra.protocol.manifest import Contributor
 from fedspectra.protocol.update import Update
@@ -41,7 +42,6 @@ _EXCHANGE_TIMEOUT = 120.0
 """Seconds for which short rounds tolerate a running exchange, which may compile its kernels."""
 _FIRST_POLL_DELAY, _POLLING_BANK_COUNT = 2.0, 400
 """Seconds from a round's exchange to the next poll, in a consortium of up to so many banks."""
-_MAX_POLL_DELAY = 128.0
 
 
 class CounterpartyWorker:
@@ -57,6 +57,7 @@ class CounterpartyWorker:
         self._is_trained = asyncio.Event()
         self._has_next_round = asyncio.Event()
         self._is_between_rounds = False
+        self._mailbox: MailboxClient | None = None
         self.queue = EvidenceQueue()
         self._parts: tuple[TransferPart, ...] = ()
         """Those of the latest round."""
@@ -92,6 +93,10 @@ class CounterpartyWorker:
         """
         self._must_restart |= update_id != self._takeover_id
         self._takeover_id = update_id
+        if self._must_restart:
+            self._has_next_round.set()
+            if self._mailbox:  # It would take the other client's items, and post outdated ones.
+                self._mailbox.close()
 
     def observe_round(self, graph: Graph, entry: Contributor | None) -> None:
         """Make `add_evidence` serve an update of `graph`, after the decision `entry`."""
@@ -142,15 +147,15 @@ class CounterpartyWorker:
     async def run(self, participant: Participant) -> NoReturn:
         """Run each started round, and reach the mailbox through `participant`."""
         async with asyncio.TaskGroup() as tasks:
-            mailbox = MailboxClient(participant, tasks)
+            mailbox = self._mailbox = MailboxClient(participant, tasks)
             while True:
                 pinned, is_trained = await self._rounds.get()
                 self._has_next_round.clear()
                 self._is_between_rounds = False
                 if self._must_restart:
                     self.__dict__.pop("_session", None)
-                    mailbox.cancel_tasks()
-                    mailbox, self._must_restart = MailboxClient(participant, tasks), False
+                    mailbox = self._mailbox = MailboxClient(participant, tasks)
+                    self._must_restart = False
                     self.matched_rows = self._noted = None
                 was_starting, mailbox.is_starting = mailbox.is_starting, False
                 try:
@@ -185,7 +190,8 @@ class CounterpartyWorker:
         """
         first_delay = _FIRST_POLL_DELAY * max(mailbox.cursor.member_count / _POLLING_BANK_COUNT, 1)
         delay, event_count, has_news = first_delay, mailbox.event_count, mailbox.has_replies
-        while delay <= _MAX_POLL_DELAY and not self._must_restart:
+        deadline = time.monotonic() + SLOT_SECONDS  # `pinned.time` dates the arriving rows.
+        while time.monotonic() + delay < deadline and not self._must_restart:
             with suppress(TimeoutError):
                 async with asyncio.timeout(random.uniform(0.5, 1) * delay):
                     await self._has_next_round.wait()

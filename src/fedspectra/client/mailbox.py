@@ -88,7 +88,7 @@ class MailboxClient:
         self._replies: list[MailboxReply] = []
         self._bulk_replies: list[MailboxReply] = []
         """They join `_replies` when the prompt lane is read next, which lists their senders."""
-        self._unread_bytes = 0
+        self._unread_bytes, self._is_closed = 0, False
         self.error: str | None = None
         """Why the latest `exchange_items` has failed."""
         self.event_count = 0
@@ -115,8 +115,9 @@ class MailboxClient:
         replies, self._replies, self._unread_bytes = self._replies, [], 0
         return replies
 
-    def cancel_tasks(self) -> None:
-        """Stop posting and reading the bulk lane."""
+    def close(self) -> None:
+        """Stop posting and reading. A later `exchange_items` does nothing."""
+        self._is_closed = True
         for task in self._tasks.values():
             task.cancel()
 
@@ -127,6 +128,8 @@ class MailboxClient:
 
         If the call `is_background`, the round's connection is taken by its long poll.
         """
+        if self._is_closed:
+            return
         self._replies += self._bulk_replies
         self._bulk_replies, had_refusals = [], bool(self._unposted)
         self._add_items(items)
@@ -177,7 +180,7 @@ class MailboxClient:
         self.event_count += has_members or bool(reply.items)
         self.cursor = reply.cursor
         self._replies.append(reply)
-        if reply.has_bulk and self._unread_bytes < _MAX_UNREAD_BYTES and not self.is_reading:
+        if reply.has_bulk and not (self.is_reading or self._is_closed):
             reader = self._try_replicas(None, self._read_batches)
             self._tasks[None] = self._task_group.create_task(reader)
 

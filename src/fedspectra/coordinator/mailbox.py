@@ -138,10 +138,10 @@ class Mailbox:
         """Apply the `request` of `bank` at the monotonic time `now`, and return its next items.
 
         A recipient is refused if its queue is full, or if it is no member yet. An item is dropped
-        only if either bank is revoked or not enrolled. Repeating a request only repeats its items.
+        only if its recipient is revoked or not enrolled. Repeating a request only repeats its items.
         """
         if (enrollment := enrollments.get(bank)) is None or enrollment.revoked:
-            return MailboxReply(cursor=request.cursor)
+            return MailboxReply(cursor=request.cursor, refused=[*request.list_recipients()])
         if request.reads_note:
             if bank in self._members:
                 self._register_member(bank, enrollments)
@@ -260,7 +260,7 @@ class Mailbox:
     ) -> list[ClientId]:
         """Queue all or none of the items for each recipient, and return the refused recipients."""
         queues, refused, serial = {}, [], self._serial
-        for name in {item.bank for item in request.items}.union(request.next_recipients):
+        for name in request.list_recipients():
             if (enrollment := enrollments.get(name)) is None or enrollment.revoked:
                 continue
             if member := self._members.get(name):

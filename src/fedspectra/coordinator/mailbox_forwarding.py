@@ -91,7 +91,7 @@ class MailboxRouter:
             if reply:
                 refused += reply.refused
             else:
-                refused += {item.bank for item in part.items}.union(part.next_recipients)
+                refused += part.list_recipients()
             if host == own_host:
                 result = reply or MailboxReply(cursor=request.cursor, note=UNREACHABLE_NOTE)
         result = result or MailboxReply(cursor=request.cursor)

@@ -66,6 +66,10 @@ class MailboxRequest(Message, frozen=True, kw_only=True, omit_defaults=True):
     next_byte_count: Annotated[int, Meta(ge=0, le=MAX_MAILBOX_REQUEST_BYTES)] = 0
     """Delays the reply until the replica's link admits a bulk request of this size."""
 
+    def list_recipients(self) -> set[ClientId]:
+        """Return those that a reply may refuse."""
+        return {item.bank for item in self.items}.union(self.next_recipients)
+
 
 class MailboxReply(Message, frozen=True, kw_only=True, omit_defaults=True):
     """The items and members after a request's cursor, and the cursor for the next request."""

@@ -13,7 +13,7 @@ from fedspectra.coordinator.mailbox_forwarding import (
     ForwardedRequest,
 )
 from fedspectra.coordinator.work import charge_tokens
-from fedspectra.protocol.errors import ProtocolError
+from fedspectra.protocol.errors import ProtocolError, UnavailableError
 from fedspectra.protocol.limits import ENTRIES_PER_TOKEN
 from fedspectra.protocol.mailbox import (
     MAILBOX_PATH,
@@ -57,6 +57,8 @@ async def post_items(context: ApiContext, request: Request) -> Response:
 @ROUTES.add_route("POST", PEER_MAILBOX_PATH, "replica")
 async def post_forwarded_items(context: ApiContext, request: Request) -> Response:
     """A replica of release 0.4 forwards whole requests, and all of them to one replica."""
+    if not context.replica.is_caught_up:  # It does not know the enrollments yet.
+        raise UnavailableError(context.replica.describe_unreadiness())
     body, byte_count = await request.read_body(2 * MAX_MAILBOX_REQUEST_BYTES), 0
     replies: list[bytes] = []
     for bank, content in _decode_message(body, list[ForwardedRequest]):
