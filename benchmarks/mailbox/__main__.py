@@ -67,9 +67,9 @@ def main() -> None:
         while not trace.list_events("download", START_VERSION):
             wide_area.processes.check_processes(started, directory / LOG_FILE)
             time.sleep(0.5)
-        before = read_usage(replicas)
+        before, log_start = read_usage(replicas), len((directory / LOG_FILE).read_text())
         trace = asyncio.run(wide_area.run_rounds(workload, directory, started))
-        usage, log = read_usage(replicas), (directory / LOG_FILE).read_text()
+        usage, log = read_usage(replicas), (directory / LOG_FILE).read_text()[log_start:]
         print(*re.findall(".*(?:WARNING|ERROR).*", log)[-20:], sep="\n")
         starts = {base: find_start(trace, base + 1) for base in range(1, last_version)}
         result = {

@@ -59,6 +59,7 @@ class SyntheticBank(client_process.RecordingParticipant):
         self, produce_update: Callable[[ModelVersion], Awaitable[Update]], observe_version: Callable
     ) -> NoReturn:
         async def exchange_and_train(base: ModelVersion) -> Update:
+            """Without `prepare_round`, the items compete with the updates."""
             graph = SimpleNamespace(transfer_parts=())
             self._worker.start_round(Round(graph, None, base.version, None))
             update = await produce_update(base)

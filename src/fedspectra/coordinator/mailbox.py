@@ -138,7 +138,7 @@ class Mailbox:
         """Apply the `request` of `bank` at the monotonic time `now`, and return its next items.
 
         A recipient is refused if its queue is full, or if it is no member yet. An item is dropped
-        only if its recipient is revoked or not enrolled. Repeating a request only repeats its items.
+        only if its recipient is revoked or not enrolled. A repeated request repeats its items.
         """
         if (enrollment := enrollments.get(bank)) is None or enrollment.revoked:
             return MailboxReply(cursor=request.cursor, refused=[*request.list_recipients()])
