@@ -22,6 +22,7 @@ later one replaced. [Targets](targets.md) has each target beside its measurement
 - [The incident log and notifications](incidents.md)
 - [Files that loaded with wrong values](input-faults.md)
 - [Matching single transfers at the banks](matching.md)
+- [What a start of matching sends](matching-start.md)
 - [Late, lost or the peer's fault: matching's false alarms](matching-false-alarms.md)
 - [Control totals from the source system](control-totals.md)
 - [Evidence about single rows: embeddings, copies and repair](row-evidence.md)
