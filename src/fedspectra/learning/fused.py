@@ -27,7 +27,8 @@ MESSAGE_SIZE, _HIDDEN_SIZE = 32, 64
 _STATE_SIZE = MESSAGE_SIZE + _HIDDEN_SIZE
 STATE_WORD_COUNT = 1 + _HIDDEN_SIZE // 4
 """A record of `states.py` without the message columns, which an account does not read of itself."""
-_BLOCK_SIZE = 48
+_BLOCK_SIZE = 126
+"""Nodes whose inputs and edges fit the L2 cache, in whole tiles of six rows."""
 _load_message, _broadcast_message, _ = simd.define_vectors(MESSAGE_SIZE)
 _load_hidden, _, _ = simd.define_vectors(_HIDDEN_SIZE)
 _TILE_SIZE = _HIDDEN_SIZE if simd.HAS_WIDE_REGISTERS else 16
