@@ -19,7 +19,8 @@ from fedspectra.learning.inputs.selection import FANOUT
 from fedspectra.learning.labels import AccountRows
 from fedspectra.learning.messages import MessageTable, Targets, visit_nodes
 
-_CHUNK_SIZE = 4096
+_CHUNK_SIZE = 1 << 14
+"""About 40 ms of work. Smaller chunks wait more for the GIL (journal/version-pass.md)."""
 _MAX_KEPT_BYTES_PER_ACCOUNT = 128 + 16 * FANOUT
 """An account's state and sample. With 15 transfers per account, they take about 260 bytes."""
 
@@ -44,7 +45,7 @@ class AscendingPass:
         self._arena = _Arena(byte_count)
         self._kept_targets: dict[int, tuple[Targets, int]] = {}
         """By the first node of a chunk, its accounts and the revision that they were encoded at."""
-        self._probabilities = np.empty((0, 0), np.float32)
+        self._logits = np.empty((0, 0), np.float32)
         """Of each node. They are 0 if it has none, or has changed since."""
 
     def fill_messages(self, is_interrupted: Callable[[], bool]) -> None:
@@ -75,23 +76,20 @@ class AscendingPass:
         revisions = table.get_kept_messages().revisions
         if self._completed_revision == 0:
             shape = len(revisions), table.predictor.builder.shape.class_count
-            self._probabilities = np.zeros(shape, np.float32)
+            self._logits = np.zeros(shape, np.float32)
         if self._completed_revision != table.revision:
             table.encode_messages(table.list_outdated_nodes(0, graph.node_count, 1))
             self._completed_revision = table.revision
 
-        def write_scores(targets: Targets) -> None:
-            rows = graph.account_rows[targets.nodes].astype(np.int64)
-            logits = table.compute_logits(targets)
-            self._probabilities[targets.nodes] = table.predictor.convert_logits(logits, rows)
-
         def score_chunk(start: int, stop: int) -> None:
-            nodes = self._list_accounts(start, stop)
-            if kept := self._kept_targets.pop(start, None):
-                write_scores(kept[0])
-                nodes = nodes[revisions[nodes] > kept[1]]  # These have changed since.
-            if len(nodes):
-                write_scores(table.encode_nodes(nodes, 1, are_targets=True))
+            targets, revision = self._kept_targets.pop(start, (None, 0))
+            if targets:
+                self._logits[targets.nodes] = table.compute_logits(targets)
+            if revision != table.revision:
+                nodes = self._list_accounts(start, stop)
+                if len(nodes := nodes[revisions[nodes] > revision]):  # Not kept, or changed since.
+                    targets = table.encode_nodes(nodes, 1, are_targets=True)
+                    self._logits[nodes] = table.compute_logits(targets)
 
         self._scored_count = visit_nodes(
             score_chunk, self._scored_count, graph.node_count, is_interrupted, _CHUNK_SIZE
@@ -101,15 +99,16 @@ class AscendingPass:
 
     def discard_scores(self, changed_nodes: UInt32Array) -> None:
         """Forget the scores of `changed_nodes` after the table's `advance_graph`."""
-        if len(self._probabilities):
-            self._probabilities[changed_nodes] = 0
+        if len(self._logits):
+            self._logits[changed_nodes] = 0
 
     def predict_probabilities(self, rows: AccountRows) -> Float32Array:
         """Return the [row, class] probabilities of the distinct account `rows`, if `has_scores`."""
-        nodes = self.table.predictor.builder.graph.account_nodes[rows]
-        probabilities = gather_values(self._probabilities, nodes)
-        sums = probabilities @ np.ones(probabilities.shape[1], np.float32)
-        if len(missing := np.flatnonzero(sums == 0)):
+        predictor = self.table.predictor
+        logits = gather_values(self._logits, predictor.builder.graph.account_nodes[rows])
+        missing = np.flatnonzero((logits[:, 0] == 0) & (logits[:, -1] == 0))
+        probabilities = predictor.convert_logits(logits, rows)
+        if len(missing):
             probabilities[missing] = self.table.predict_probabilities(rows[missing], 1)
         return probabilities
 

@@ -25,7 +25,7 @@ from fedspectra.learning.states import allocate_state_records, compress_states, 
 
 BATCH_SIZE = 4096
 """The accounts that one thread scores in about 20 ms, if their partners have messages."""
-_STEP_CHUNK_COUNT = 512
+_STEP_CHUNK_COUNT = 256
 _SPARE_NODE_SHARE = 1 / 8
 """Room for new nodes. It takes no memory until they arrive."""
 _MAX_REFRESHED_NODE_COUNT = 1 << 15

@@ -107,9 +107,9 @@ def test_pass_yields_to_a_part_after_one_batch_and_then_continues(bank, monkeypa
     monkeypatch.setattr(publisher, "_MAX_PASS_DELAY", 3600)
     predict_probabilities = MessageTable.predict_probabilities
 
-    def announce_part(*arguments, **options):
+    def announce_part(*arguments):
         bank.publisher.is_part_expected = True
-        return predict_probabilities(*arguments, **options)
+        return predict_probabilities(*arguments)
 
     bank.model_version = replace(bank.model_version, version=2)
     with monkeypatch.context() as patch:

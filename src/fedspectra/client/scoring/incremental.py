@@ -3,15 +3,16 @@
 from collections.abc import Callable
 from functools import partial
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 import polars as pl
 
-from fedspectra.arrays import Float32Array, UInt32Array
+from fedspectra.arrays import UInt32Array
 from fedspectra.client.scoring.scorer import create_score_frame
 from fedspectra.graph.differences import has_same_node_indices
 from fedspectra.graph.version import Graph
-from fedspectra.kernels.threads import run_in_parallel
+from fedspectra.kernels.threads import run_concurrently, run_in_parallel
 from fedspectra.learning.ascending_pass import AscendingPass
 from fedspectra.learning.epoch import Epoch
 from fedspectra.learning.examples import Examples
@@ -118,19 +119,23 @@ class IncrementalScorer:
     ) -> tuple[pl.DataFrame, int]:
         """Return the scores of the leading `batches` and their number, which is at least 1.
 
-        No further batch starts once `is_interrupted`. See `MessageTable` for `min_revision`.
+        Unless the pass is prepared, no further batch starts once `is_interrupted`.
+        See `MessageTable` for `min_revision`.
         """
+        if self._pass:
+            rows = np.concatenate(batches)
+            tasks: list[Callable[[], Any]] = [
+                partial(self.graph.read_account_ids, rows),
+                partial(self._pass.predict_probabilities, rows),
+            ]
+            account_ids, probabilities = run_concurrently(*tasks)
+            return create_score_frame(account_ids, probabilities, self.epoch), len(batches)
         table, results = self._table, {}
-        predict_probabilities: Callable[[AccountRows], Float32Array] = (
-            self._pass.predict_probabilities
-            if self._pass
-            else partial(table.predict_probabilities, min_revision=min_revision)
-        )
 
         def score_range(start: int, stop: int) -> None:
             for index in range(start, stop):
                 if index == 0 or not is_interrupted():
-                    results[index] = predict_probabilities(batches[index])
+                    results[index] = table.predict_probabilities(batches[index], min_revision)
 
         chunk_size = 1 if table.keeps_messages else len(batches)
         run_in_parallel(score_range, len(batches), chunk_size=chunk_size)
