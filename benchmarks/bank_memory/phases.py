@@ -19,7 +19,6 @@ from fedspectra.client.model_cache import load_model_version
 
 _SETTINGS = f"{CLIENT_SETTINGS}\nreconciliation.matching = true"
 _PEAK_ROW_COUNT = 2_400_000
-_HEALTHY_PART_COUNT = 2
 
 
 class UsageRecorder:
@@ -69,7 +68,7 @@ def measure_phases(
 ) -> dict:
     """Start the client with `launcher`, from a cold page cache, with a round every `interval` s.
 
-    The counterparties use `other_cores`. The parts after the first two have 30% of copies, so the
+    The counterparties use `other_cores`. The second half of the parts has 30% of copies, so the
     bank is flagged and repairs them.
     """
     recorder, launched_at = UsageRecorder(), time.monotonic()
@@ -84,10 +83,11 @@ def measure_phases(
                 version, started_at = _wait_for_next_epoch(bank, launched_at)
             with recorder.record_phase("pass"):
                 bank.time_pass(version, started_at)
-            with recorder.record_phase("parts"):
-                for index in range(part_count):
-                    time.sleep(interval / 12)
-                    bank.time_part("part", has_duplicates=index >= _HEALTHY_PART_COUNT)
+            for stage in ("part", "faulty_part"):
+                with recorder.record_phase(f"{stage}s"):
+                    for _ in range(part_count // 2):
+                        time.sleep(interval / 6)
+                        bank.time_part(stage, has_duplicates=stage == "faulty_part")
             with recorder.record_phase("corrected_part"):
                 bank.time_correction()
             with recorder.record_phase("peak_part"):

@@ -10,6 +10,7 @@ from fedspectra.client.scoring.scorer import AccountScorer
 from fedspectra.graph import memory
 from fedspectra.graph.build import build_graph
 from fedspectra.graph.ingest import capacity, table_reader
+from fedspectra.graph.transfers import Overlay
 from fedspectra.system import memory_limit
 
 
@@ -61,6 +62,14 @@ def test_columns_that_are_read_in_order_need_no_memory():
     )
 
     assert (with_routing, with_amount) == (plain, plain + 4 * len(transfers))
+
+
+def test_repair_takes_spare_memory(monkeypatch):
+    graph = build_graph(pl.DataFrame({"account_id": [0, 1]}), pl.DataFrame({"src": [0], "dst": 1}))
+    monkeypatch.setattr(memory_limit, "read_memory_limit", lambda: graph.storage.client_bytes + 10)
+
+    assert graph.has_spare_memory(10) and not graph.has_spare_memory(11)
+    assert not graph.with_overlay(Overlay(np.array([0]))).has_spare_memory(10)
 
 
 def test_predict_without_spare_memory_gives_the_same_scores_in_batches(

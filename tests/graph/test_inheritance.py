@@ -7,11 +7,16 @@ import polars as pl
 import pytest
 from msgspec.structs import replace
 
+from fedspectra.graph.build import build_graph
 from fedspectra.graph.differences import find_changed_accounts
 from fedspectra.graph.index.adjacency import Adjacency
 from fedspectra.graph.index.node_table import NodeTable
+from fedspectra.graph.storage.arrays import MemoryStorage
+from fedspectra.graph.storage.segments import expire_rows
+from fedspectra.graph.storage.snapshot import ENDPOINT_COLUMNS, LoadedSnapshot
 from fedspectra.graph.store import GraphStore
 from fedspectra.graph.transfers import Overlay
+from fedspectra.graph.version import Graph
 from tests.support.graph.banks import describe_graph
 
 
@@ -26,8 +31,11 @@ def hide_rows(bank, snapshot):
     return snapshot.with_overlay(Overlay(rows))
 
 
-@pytest.mark.parametrize("seed", range(4))
-def test_writer_and_reader_equal_a_new_process_after_any_changes(bank, seed):
+@pytest.mark.parametrize(("seed", "sparse_share"), [(0, 0), (1, 0.1), (2, 0.4), (3, 0.99)])
+def test_writer_and_reader_equal_a_new_process_after_any_changes(
+    bank, monkeypatch, seed, sparse_share
+):
+    monkeypatch.setattr("fedspectra.graph.index.adjacency._MAX_SPARSE_SHARE", sparse_share)
     generator, reader = np.random.default_rng(seed), GraphStore(bank.store.directory)
     graph, history = bank.ingest(), []
     for step in range(20):
@@ -111,3 +119,24 @@ def test_superseded_snapshot_keeps_its_degrees_only_while_they_are_in_use(bank, 
         assert earlier.read_degrees(np.arange(earlier.node_count), "incoming").tolist() == expected
     assert unused() is None
     assert earlier.in_degree.tolist() == expected
+
+
+def test_index_of_few_hidden_rows_follows_expiries_without_an_entry_per_node():
+    generator, accounts = np.random.default_rng(0), pl.DataFrame({"account_id": range(20_000)})
+    transfers = pl.DataFrame(generator.integers(60, size=(900, 2)) * 331, ["src", "dst"])
+    snapshot = build_graph(accounts, transfers)
+    nodes, earlier = np.arange(20_000, dtype=np.uint32), None
+    for expired_count in range(0, 900, 100):
+        layout = replace(snapshot.storage.layout, snapshot=1 + expired_count)
+        layout = replace(layout, transfers=expire_rows(layout.transfers, expired_count))
+        plain = Graph(LoadedSnapshot(layout, MemoryStorage(snapshot.storage.arrays)))
+        is_hidden = generator.random(plain.row_count) < 0.1
+        graph = plain.with_overlay(Overlay(np.flatnonzero(is_hidden)))
+        graph.inherit_indexes(earlier or plain)
+
+        for direction, name in ENDPOINT_COLUMNS.items():
+            order = np.argsort(plain.get_column(name), kind="stable")
+            rows = graph.gather_transfers(nodes, direction).transfers.row
+            assert rows.tolist() == order[~is_hidden[order]].tolist()
+            assert graph.get_adjacency_tables(direction).removal.arrays[..., 1].sum() < 500
+        earlier = graph

@@ -14,6 +14,10 @@ _CLIENT_BYTES_PER_NODE = 42
 """The table of node keys, the account rows, and the degrees of two snapshots."""
 _CLIENT_BYTES_PER_ACCOUNT = 16
 """The labels of the graph, of live scores and of a round, and that round's lists of rows."""
+_OVERLAY_BYTES_PER_NODE = 16
+"""The degrees of two repaired versions."""
+_BYTES_PER_HIDDEN_ROW = 40
+"""Its entries in the lists and the indexes of those versions."""
 _GIB = 1 << 30
 
 
@@ -23,6 +27,11 @@ def estimate_client_bytes(cached_bytes: int, node_count: int, account_count: int
         _CLIENT_BYTES_PER_NODE * node_count + _CLIENT_BYTES_PER_ACCOUNT * account_count
     )
     return cached_bytes + _FIXED_CLIENT_BYTES + anonymous_bytes
+
+
+def estimate_overlay_bytes(node_count: int, hidden_row_count: int) -> int:
+    """Return what a repair adds to `estimate_client_bytes`."""
+    return _OVERLAY_BYTES_PER_NODE * node_count + _BYTES_PER_HIDDEN_ROW * hidden_row_count
 
 
 def check_memory(needed_bytes: int) -> None:

@@ -18,6 +18,7 @@ from fedspectra.graph.index.newest import Newest
 from fedspectra.graph.index.node_set import list_distinct_nodes
 from fedspectra.graph.index.node_table import NodeLookup, NodeTable
 from fedspectra.graph.index.selection import NO_FANOUT
+from fedspectra.graph.memory import estimate_overlay_bytes
 from fedspectra.graph.overlay import AppliedOverlay, find_changed_rows
 from fedspectra.graph.row_summary import classify_times
 from fedspectra.graph.storage.arrays import MemoryStorage
@@ -237,7 +238,7 @@ class Graph:
         """Index the overlay now, and update the degrees that `earlier` has counted.
 
         If `earlier` shares rows with this graph, only the endpoints of the rows that just one of
-        the two shows are read. A superseded snapshot then keeps its degrees only while they are in
+        the two shows are read. A superseded version then keeps its degrees only while they are in
         use, because the steps of a client hold up to six graphs, and most need no degrees.
         """
         changes = self.list_changed_transfers(earlier)
@@ -257,7 +258,9 @@ class Graph:
                 self._degrees[direction] = adjacency.update_degrees(degrees, nodes, self.node_count)
 
         run_concurrently(*(partial(inherit_direction, each) for each in ENDPOINT_COLUMNS))
-        if changes and earlier.snapshot < self.snapshot:
+        if changes and (
+            earlier.snapshot < self.snapshot or (earlier.overlay and earlier is not self)
+        ):
             earlier._released_degrees.update(earlier._degrees.copy())
             earlier._degrees = {}
 
@@ -308,6 +311,8 @@ class Graph:
 
     def has_spare_memory(self, byte_count: int) -> bool:
         """Return whether `byte_count` bytes fit beside this graph and a client that uses it."""
+        if self.overlay:
+            byte_count += estimate_overlay_bytes(self.node_count, len(self.overlay.removed_rows))
         return self.storage.client_bytes + byte_count <= memory_limit.read_memory_limit()
 
     def has_resident_rows(self) -> bool:

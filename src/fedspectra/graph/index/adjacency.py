@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 
 from fedspectra.arrays import Float64Array, UInt32Array
 from fedspectra.graph.index.newest import Newest, ScanCache, create_scan_cache, find_newest
-from fedspectra.graph.index.node_set import list_distinct_nodes
+from fedspectra.graph.index.node_set import NodeSet, list_distinct_nodes
 from fedspectra.graph.index.row_index import RowIndex
 from fedspectra.graph.index.scans import copy_rows, count_kept_rows, update_entries
 from fedspectra.graph.index.selection import (
@@ -30,6 +30,8 @@ from fedspectra.kernels.gather import concatenate_words
 from fedspectra.kernels.threads import is_parallel, run_in_parallel
 
 _CHUNK_NODE_COUNT = 1 << 13
+_MAX_SPARSE_SHARE = 1 / 16
+"""Up to this share of the nodes, the index of hidden rows lists them in place of all nodes."""
 
 
 @dataclass(frozen=True)
@@ -73,18 +75,21 @@ class Adjacency:
         The index of the ascending `nodes` is read once, in order, and only the bits are read at
         random. Every other node has no hidden row.
         """
-        offsets = np.zeros(node_count + 1, np.uint32)
+        is_sparse = len(nodes) <= _MAX_SPARSE_SHARE * node_count
+        offsets = np.zeros((len(nodes) if is_sparse else node_count) + 1, np.uint32)
 
         def scan_nodes(start: int, stop: int) -> UInt32Array:
             chunk = nodes[start:stop]
             if isinstance(chunk, range):
                 chunk = np.arange(chunk.start, chunk.stop, dtype=np.uint32)
-            offsets[1:][chunk], kept_counts = count_kept_rows(*self.copy_rows(chunk), is_hidden)
+            hidden_counts, kept_counts = count_kept_rows(*self.copy_rows(chunk), is_hidden)
+            offsets[1:][slice(start, stop) if is_sparse else chunk] = hidden_counts
             return kept_counts
 
         kept_counts = run_in_parallel(scan_nodes, len(nodes), chunk_size=_CHUNK_NODE_COUNT)
         np.cumsum(offsets, out=offsets)
-        return Adjacency(self.segments, RowIndex(None, offsets, concatenate_words(kept_counts)))
+        indexed = np.asarray(nodes, np.uint32) if is_sparse else None
+        return Adjacency(self.segments, RowIndex(indexed, offsets, concatenate_words(kept_counts)))
 
     def toggle_rows(
         self,
@@ -99,19 +104,25 @@ class Adjacency:
         the rows that only one of the two hides. No other row of a hub is read.
         """
         nodes, rows = toggled
+        old = earlier._removal or RowIndex(nodes[:0], np.zeros(1, np.uint32), rows[:0])
+        changed = list_distinct_nodes((expired_nodes, nodes), node_count)
+        members, old_offsets = _extend_index(old, changed, node_count)
+        indices = members.find_indices(nodes).astype(np.int64)
 
         def locate_chunk(start: int, stop: int) -> NDArray[np.int64]:
             positions = find_positions(nodes[start:stop], rows[start:stop], self._table)
-            return nodes[start:stop].astype(np.int64) << 32 | positions
+            return indices[start:stop] << 32 | positions
 
         toggles = np.concatenate(run_in_parallel(locate_chunk, len(rows) or 1, chunk_size=1 << 13))
-        old = earlier._removal or RowIndex(None, np.zeros(1, np.uint32), rows[:0])
-        changed = list_distinct_nodes((expired_nodes, nodes), node_count)
-        offsets = np.empty(node_count + 1, np.uint32)
-        entries = update_entries(
-            old.offsets, old.rows, changed, np.sort(expired_nodes), np.sort(toggles), offsets
-        )
-        return Adjacency(self.segments, RowIndex(None, offsets, entries))
+        changes = members.find_indices(changed), members.find_indices(np.sort(expired_nodes))
+        offsets = np.empty(len(members) + 1, np.uint32)
+        entries = update_entries(old_offsets, old.rows, *changes, np.sort(toggles), offsets)
+        if len(members) == node_count:
+            return Adjacency(self.segments, RowIndex(None, offsets, entries))
+        is_used = offsets[1:] > offsets[:-1]
+        indexed = members.list_nodes(0, len(members))[is_used]
+        offsets = offsets[np.append(True, is_used)]
+        return Adjacency(self.segments, RowIndex(indexed, offsets, entries))
 
     def append_segment(self, segment: Segment) -> "Adjacency":
         """Return these rows followed by those of `segment`, none of which is hidden."""
@@ -176,6 +187,20 @@ class Adjacency:
         offsets, rows, owners = zip(*chunks, strict=True)
         counts = np.concatenate([[0], *map(np.diff, offsets)])
         return counts.cumsum(), np.concatenate(rows), np.concatenate(owners)
+
+
+def _extend_index(
+    index: RowIndex, nodes: UInt32Array, node_count: int
+) -> tuple[NodeSet, UInt32Array]:
+    """Return a superset of `nodes` and those of `index`, and the offsets of its leading members."""
+    if index.nodes is None:
+        return NodeSet.from_count(node_count), index.offsets
+    members = NodeSet.from_arrays((index.nodes, nodes), node_count)
+    if len(members) > _MAX_SPARSE_SHARE * node_count:
+        members = NodeSet.from_count(node_count)
+    offsets = np.zeros(len(members) + 1, np.uint32)
+    offsets[1:][members.find_indices(index.nodes)] = np.diff(index.offsets)
+    return members, np.cumsum(offsets, out=offsets)
 
 
 def _create_table(segments: Sequence[Segment]) -> SegmentTable:
