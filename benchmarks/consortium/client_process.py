@@ -84,18 +84,33 @@ class BankGroup:
 
         workload, is_unlabelled = self._workload, self._workload.is_unlabelled(index)
 
+        latest_version, is_prepared = 0, False
+
+        def observe_version(model_version: ModelVersion) -> None:
+            nonlocal latest_version
+            latest_version = model_version.version
+            self._trace.record_event("download", latest_version, index)
+
+        async def exchange_items(pause_seconds: float) -> None:
+            """Post, and read again after at least `pause_seconds`, like `CounterpartyWorker`."""
+            recipients = self._traffic.list_recipients(index, latest_version)
+            _, is_active = await asyncio.gather(
+                asyncio.sleep(pause_seconds), participant.exchange_items(recipients)
+            )
+            if is_active:
+                await participant.exchange_items([])
+
+        async def prepare_round(lead_time: float) -> None:
+            nonlocal is_prepared
+            is_prepared = True
+            await exchange_items(lead_time / 3)
+
         async def produce_update(base: ModelVersion) -> Update:
+            nonlocal is_prepared
             self._trace.record_event("start", base.version, index)
-            training = asyncio.sleep(workload.get_work_seconds(index))
-            if self._traffic:
-                recipients = self._traffic.list_recipients(index, base.version)
-                _, is_active = await asyncio.gather(
-                    training, participant.exchange_items(recipients)
-                )
-                if is_active:
-                    await participant.exchange_items([])
-            else:
-                await training
+            work = exchange_items if self._traffic and not is_prepared else asyncio.sleep
+            is_prepared = False
+            await work(workload.get_work_seconds(index))
             report = reports[min(base.version, len(reports) - 1)]
             return Update(
                 graph_version=report.graph_version,
@@ -111,9 +126,7 @@ class BankGroup:
 
         participant = RecordingParticipant(self._directory, index, self._trace)
         await barrier.wait()
-        await participant.run(
-            produce_update, lambda each: self._trace.record_event("download", each.version, index)
-        )
+        await participant.run(produce_update, observe_version, self._traffic and prepare_round)
 
 
 class InlineExecutor(ThreadPoolExecutor):

@@ -29,7 +29,7 @@ from fedspectra.protocol.kit import ReplicaAddress
 
 _NAMESPACE_VARIABLE = "WIDE_AREA_HAS_NAMESPACE"
 _KEEPALIVE_TIMEOUT = 50.0
-_MAX_KEEPALIVE_SHARE = 0.6
+_MAX_KEEPALIVE_SHARE = 0.5
 """Of the interval, so that idle connections close between two rounds, as they do in 5 minutes."""
 _PERCENTILES = (50, 90, 100)
 
@@ -40,12 +40,13 @@ def create_parser() -> argparse.ArgumentParser:
     add("--quick", action="store_true", help="2 rounds, not 5")
     add("--rounds", type=int, help="measured rounds")
     add("--banks", type=int, default=400)
-    add("--interval", type=float, default=10.0, help="seconds between the starts of two rounds")
+    add("--interval", type=float, default=12.0, help="seconds between the starts of two rounds")
     add("--spread", type=float, default=0.8, help="training takes 0.2 s and up to this much more")
     add("--model-kib", type=int, default=137, help="in float32; updates are float16")
     add("--mbit", type=float, default=1000, help="the rate of each replica's link")
     add("--mtu", type=int, default=1500)
     add("--congestion-control", default="cubic")
+    add("--no-idle-restart", action="store_true", help="set tcp_slow_start_after_idle to 0")
     add("--mailbox", action="store_true", help="add the reconciliation traffic")
     add("--reports", type=Path, help="keeps the recorded reports for later runs")
     add("--data-directory", type=Path, default=tempfile.gettempdir(), help="for the replicas")
@@ -65,7 +66,11 @@ def start_processes(
     banks = [Host(f"127.1.{site}.2", site) for site in sites]
     prefixes = stack.enter_context(
         create_network(
-            Host("127.1.0.3", 0), replicas + banks, options.mtu, options.congestion_control
+            Host("127.1.0.3", 0),
+            replicas + banks,
+            options.mtu,
+            options.congestion_control,
+            not options.no_idle_restart,
         )
     )
     addresses = [ReplicaAddress(f"replica-{h.site + 1}", h.address, 8443, 2380) for h in replicas]

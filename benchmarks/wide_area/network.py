@@ -37,9 +37,12 @@ class Host(NamedTuple):
 
 @contextlib.contextmanager
 def create_network(
-    local_host: Host, hosts: list[Host], mtu: int, congestion_control: str
+    local_host: Host, hosts: list[Host], mtu: int, congestion_control: str, restarts_slowly: bool
 ) -> Iterator[dict[Host, list[str]]]:
-    """Connect this namespace as `local_host` to `hosts`. Yield each one's command prefix."""
+    """Connect this namespace as `local_host` to `hosts`. Yield each one's command prefix.
+
+    With `restarts_slowly`, Linux's default, an idle connection returns to slow start.
+    """
     with contextlib.ExitStack() as stack:
         devices, prefixes = {}, {}
         for index, host in enumerate([local_host, *hosts]):
@@ -56,8 +59,9 @@ def create_network(
                 subprocess.run(["ip", "link", "set", name, "netns", str(holder.pid)], check=True)
                 prefix = ["nsenter", f"--net=/proc/{holder.pid}/ns/net"]
             # Loopback addresses, because only a cluster on one machine may use an older etcd.
-            setting = "echo 1 > /proc/sys/net/ipv4/conf/all/route_localnet"
-            subprocess.run([*prefix, "sh", "-c", setting], check=True)
+            setting = f"""cd /proc/sys/net/ipv4; echo 1 > conf/all/route_localnet
+                echo {restarts_slowly:d} > tcp_slow_start_after_idle"""
+            subprocess.run([*prefix, "sh", "-ec", setting], check=True)
             script = f"""link set lo up
                 route delete local 127.0.0.0/8 table local
                 link set {name} up mtu {mtu} txqueuelen 20000
