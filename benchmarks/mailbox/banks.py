@@ -56,7 +56,10 @@ class SyntheticBank(client_process.RecordingParticipant):
         self._worker._exchange_items = self._exchange_items
 
     async def run(
-        self, produce_update: Callable[[ModelVersion], Awaitable[Update]], observe_version: Callable
+        self,
+        produce_update: Callable[[ModelVersion], Awaitable[Update]],
+        observe_version: Callable,
+        _: object,
     ) -> NoReturn:
         async def exchange_and_train(base: ModelVersion) -> Update:
             """Without `prepare_round`, the items compete with the updates."""

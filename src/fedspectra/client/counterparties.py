@@ -45,7 +45,7 @@ _FIRST_POLL_DELAY, _POLLING_BANK_COUNT = 2.0, 400
 
 
 class CounterpartyWorker:
-    """While a round trains, posts the bank's items. After that, compares those of the peers.
+    """Posts the bank's items at `start_round`, and compares the peers' at `wait_for_exchange`.
 
     While pairs start, it goes on between the rounds. The comparison is the step "reconciliation".
     Its evidence waits in `queue`, so that of a slow exchange goes with the next update.
