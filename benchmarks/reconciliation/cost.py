@@ -58,7 +58,9 @@ def measure_mailbox(bank_count: int) -> dict:
         for index, name in enumerate(names):
             recipients = traffic.list_recipients(index, round_number) if round_number else ()
             items = [Item(names[each], bytes(ITEM_BYTES)) for each in recipients]
-            body = msgspec.msgpack.encode(MailboxRequest(cursor=cursors[name], items=items))
+            body = msgspec.msgpack.encode(
+                MailboxRequest(cursor=cursors[name], items=items, reads="prompt")
+            )
             started_at = time.process_time()
             reply = mailbox.handle_request(name, decoder.decode(body), enrollments, 0)
             byte_count += len(body) + len(msgspec.msgpack.encode(reply))

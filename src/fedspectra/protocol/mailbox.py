@@ -25,7 +25,7 @@ UNREACHABLE_NOTE = b""
 MAX_MAILBOX_REQUEST_BYTES = MAX_BATCH_BYTES + 2 * MAX_ITEM_BYTES
 
 
-class Item(Message, frozen=True, array_like=True):
+class Item(Message, frozen=True, array_like=True, gc=False):
     """Opaque `content`. `bank` is its recipient in a request, and its sender in a reply."""
 
     bank: ClientId
