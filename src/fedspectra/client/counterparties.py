@@ -189,7 +189,7 @@ class CounterpartyWorker:
         The intervals grow with the consortium, which keeps the replicas' request rate constant.
         """
         first_delay = _FIRST_POLL_DELAY * max(mailbox.cursor.member_count / _POLLING_BANK_COUNT, 1)
-        delay, event_count, has_news = first_delay, mailbox.event_count, mailbox.has_replies
+        delay, event_count, has_news = first_delay, mailbox.event_count, False
         deadline = time.monotonic() + SLOT_SECONDS  # `pinned.time` dates the arriving rows.
         while time.monotonic() + delay < deadline and not self._must_restart:
             with suppress(TimeoutError):
@@ -199,7 +199,7 @@ class CounterpartyWorker:
             await self._post_items(mailbox, [])
             if mailbox.event_count != event_count or mailbox.is_reading:
                 delay, event_count, has_news = first_delay, mailbox.event_count, True
-            elif has_news:
+            elif has_news or mailbox.has_replies:
                 if await self._run_exchange(mailbox, pinned, is_final=True):
                     delay = first_delay
                 has_news = False
