@@ -66,6 +66,7 @@ later one replaced. [Targets](targets.md) has each target beside its measurement
 - [Kept messages, and scores over HTTP](kept-messages.md)
 - [Fused kernels](fused-kernels.md)
 - [A part in a second](part-latency.md)
+- [Every account under a new version](version-pass.md)
 - [Stale kernels in Numba's cache](kernel-cache.md)
 - [Learning from late labels](late-labels.md)
 - [Live scores](live-scores.md)

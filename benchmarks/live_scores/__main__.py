@@ -11,9 +11,11 @@ from benchmarks.bank_scale.processes import limit_cores, limit_memory, print_res
 def main() -> None:
     parser = argparse.ArgumentParser(description="Live scores on 8 cores. Needs Linux.")
     parser.add_argument("--quick", action="store_true", help="400,000 accounts and 8 parts")
-    parser.add_argument("--suite", choices=["day", "peer", "serving"], default="day")
+    parser.add_argument("--suite", choices=["day", "peer", "serving", "versions"], default="day")
     parser.add_argument("--accounts", type=int, default=4_000_000)
-    parser.add_argument("--parts", type=int, default=24, help="0 only sets up, on all cores")
+    parser.add_argument(
+        "--parts", type=int, default=24, help="or versions. 0 only sets up, on all cores"
+    )
     parser.add_argument(
         "--directory", type=Path, help="keep the bank here; a later call adds to its figures"
     )
@@ -34,6 +36,7 @@ def main() -> None:
     from benchmarks.live_scores.day import measure_day
     from benchmarks.live_scores.feed import PartFeed
     from benchmarks.live_scores.serving import measure_serving
+    from benchmarks.live_scores.versions import measure_versions
 
     with tempfile.TemporaryDirectory() as name:
         feed = PartFeed(arguments.directory or Path(name, "bank"), arguments.accounts)
@@ -48,6 +51,7 @@ def main() -> None:
                 is_last=not arguments.parts_only,
             ),
             "peer": compare_with_peer,
+            "versions": measure_versions,
             "serving": partial(measure_serving, round_interval=arguments.round_interval),
         }
         with limit_memory(arguments.memory_gib):
