@@ -6,7 +6,13 @@ from msgspec.structs import replace
 
 from fedspectra.graph.build import build_graph
 from fedspectra.graph.transfers import Overlay
-from fedspectra.learning import create_initial_parameters, layerwise, register_architecture
+from fedspectra.learning import (
+    ascending_pass,
+    create_initial_parameters,
+    layerwise,
+    register_architecture,
+)
+from fedspectra.learning.ascending_pass import AscendingPass
 from fedspectra.learning.fused import create_weights
 from fedspectra.learning.inference import Predictor, estimate_calibration
 from fedspectra.learning.inputs.approximations import encode_count, encode_packed_count, pack_count
@@ -74,6 +80,28 @@ def test_networks_that_share_their_inputs_have_the_logits_of_each_alone(architec
 
     np.testing.assert_array_equal(logits, [each.compute_logits(rows) for each in predictors])
     assert (logits[0] != logits[1]).all()
+
+
+@pytest.mark.parametrize("architecture", ["default", "unfused"])
+@pytest.mark.parametrize("kept_bytes_per_account", [0, 150, 1000])
+def test_pass_has_the_scores_of_the_predictor_with_any_share_of_kept_accounts(
+    monkeypatch, architecture, kept_bytes_per_account
+):
+    register_architecture("unfused", UnfusedNetwork)
+    monkeypatch.setattr(ascending_pass, "_CHUNK_SIZE", 130)
+    monkeypatch.setattr(ascending_pass, "_MAX_KEPT_BYTES_PER_ACCOUNT", kept_bytes_per_account)
+    accounts, transfers = create_frames_with_hubs(["amount", "timestamp"])
+    graph = build_graph(accounts[:400], transfers)  # The other ids are external.
+    model, rows = replace(MODEL, architecture=architecture), np.arange(graph.account_count)
+    predictor = Predictor(graph, create_initial_parameters(model, 0), model)
+    current = AscendingPass(MessageTable(predictor, is_deferred=True), 1)
+
+    while not current.has_scores:
+        (current.fill_scores if current.has_messages else current.fill_messages)(lambda: True)
+
+    expected = predictor.predict_probabilities(rows)
+    monkeypatch.delattr(MessageTable, "encode_nodes")  # No score may be missing.
+    np.testing.assert_allclose(current.predict_probabilities(rows), expected, 1e-5)
 
 
 @numba.njit
