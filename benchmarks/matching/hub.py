@@ -4,6 +4,7 @@ python -m benchmarks.matching.hub [--quick] [--banks N] [--rows N]
 """
 
 import argparse
+import gc
 import json
 
 import numpy as np
@@ -48,6 +49,7 @@ def main() -> None:
     series = {f"peer{peer}": create_series(peer, each) for peer, each in rows.items()}
     series["hub"] = create_series(0, pl.concat(rows.values()).sort("step"))
     network = MatchingNetwork(series)
+    gc.disable()  # A collection would charge the hub for the objects of all banks.
     for step in range(STEP_COUNT + 1):
         graphs = {name: each.get_snapshot(step) for name, each in series.items()}
         timelines = {name: build_timeline(each) for name, each in graphs.items()}
