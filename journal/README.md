@@ -119,6 +119,7 @@ later one replaced. [Targets](targets.md) has each target beside its measurement
 - [Rounds of 10,000 banks: HTTP workers, forked scoring and batched records](worker-processes.md)
 - [The critical path of a large round](critical-path.md)
 - [Ten thousand banks in three sites](three-sites.md)
+- [A mailbox at every replica](spread-mailbox.md)
 - [Moving 1,000 payloads through TLS](tls-transport.md)
 - [Unknown data is not empty data](unknown-is-not-empty.md)
 - [One unreadable file kept a replica unready for good (open in part)](unreadable-file-blocks-start.md)
