@@ -91,6 +91,7 @@ def measure_phases(
             with recorder.record_phase("corrected_part"):
                 bank.time_correction()
             with recorder.record_phase("peak_part"):
+                time.sleep(interval)
                 bank.time_part("peak_part", row_count=_PEAK_ROW_COUNT)
         else:
             bank.wait_until(lambda: len(bank.read_durations().filter(stage="first_round")))

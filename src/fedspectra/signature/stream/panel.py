@@ -61,7 +61,7 @@ class Panel(msgspec.Struct, frozen=True):
             PARAMETERS.min_slice_row_count, PARAMETERS.min_slice_rows_per_slot * history.slots.count
         )
         all_keys, candidates = _list_slice_keys(history), []
-        for column in range(all_keys.shape[1]):
+        for column, column_keys in enumerate(all_keys):
             if column < len(OWN_ACCOUNTS):
                 is_first = history.is_own[used_rows, column]
                 column_groups = OWN_ACCOUNTS[column], EXTERNAL_ACCOUNTS[column]
@@ -69,7 +69,7 @@ class Panel(msgspec.Struct, frozen=True):
                 is_first = history.is_own[used_rows, 0]
                 column_groups = (CHANNELS, BANKS)[column - len(OWN_ACCOUNTS)]
             for group, mask in zip(column_groups, (is_first, ~is_first), strict=True):
-                keys, counts = np.unique_counts(all_keys[used_rows[mask], column])
+                keys, counts = np.unique_counts(column_keys[used_rows[mask]])
                 factors = _estimate_rate_factors(counts) ** (group < CHANNELS[0])
                 candidates.append((keys, counts, np.full(len(keys), group, np.uint8), factors))
         keys, counts, groups, factors = (
@@ -83,7 +83,7 @@ class Panel(msgspec.Struct, frozen=True):
         is_one_way = reverse_counts < PARAMETERS.max_reverse_share * counts[selected]
         # A block of test accounts that appeared in the history has no share of its older rows.
         older_rows = used_rows[: len(used_rows) // 3 + 1]
-        older_slices = _find_slices(*table, all_keys[older_rows].ravel())
+        older_slices = np.concatenate([_find_slices(*table, each[older_rows]) for each in all_keys])
         older_counts = np.bincount(older_slices + 1, minlength=len(selected) + 1)[1:]
         shares = np.append(np.minimum(counts[selected], 6 * older_counts) / (len(used_rows) + 1), 0)
         # That of `plan`, by which partners are counted, omits closed hours at either end.
@@ -113,14 +113,17 @@ class Panel(msgspec.Struct, frozen=True):
         """Return the slice index of each of `keys`, or -1, in the shape of `keys`."""
         return _find_slices(self.table_keys, self.table_slices, keys.ravel()).reshape(keys.shape)
 
+    def find_row_slices(self, rows: Rows) -> NDArray[np.int16]:
+        """Return `SliceActivity.slices` of `rows`."""
+        return np.column_stack([*map(self.find_slices, _list_slice_keys(rows))])
+
 
 class SliceActivity(NamedTuple):
     """The rows and the silence of a panel's slices in consecutive slots."""
 
     panel: Panel
-    keys: NDArray[np.uint64]
     slices: NDArray[np.int16]
-    """`[n, 3 or 4]`: the key of each row's sender, receiver, channel and bank, and its slice."""
+    """`[n, 3 or 4]`: the slice of each row's sender, receiver, channel and bank."""
     presence: BoolArray
     """`[slot, slice]`: whether the slice has a current row, in a slot that has routine rows."""
     silence: NDArray[np.float32]
@@ -159,7 +162,7 @@ class Silence(msgspec.Struct):
         The rate of a slice whose rows come in bursts is lowered until its second longest run is
         likely. The longest one is left to show in the backtest, as a new one will in the future.
         """
-        presence = _find_presence(history, panel, panel.find_slices(_list_slice_keys(history)))
+        presence = _find_presence(history, panel, panel.find_row_slices(history))
         directions, routine_counts = history.count_directions(is_small), history.routine_counts
         direction_shares = directions.sum(axis=1) / max(routine_counts.sum(), 1)
         # The rows of a surge make slices present too, so they must count for the rates.
@@ -202,7 +205,7 @@ class Silence(msgspec.Struct):
             exposure: Per slot: `Traffic.exposure`.
             is_in_incident: Per slot: whether an incident is open, so that no slice closes.
         """
-        slices = panel.find_slices(keys := _list_slice_keys(rows))
+        slices = panel.find_row_slices(rows)
         presence = _find_presence(rows, panel, slices)
         implied = _limit_exposure(exposure, rows.count_directions(is_small), self.direction_shares)
         self.run_exposures, self.ages = self.run_exposures.copy(), self.ages.copy()
@@ -211,7 +214,7 @@ class Silence(msgspec.Struct):
         by_slice = (self.rates, first, self.run_exposures, self.ages, panel.groups)
         by_slot = (presence, np.array([implied, exposure]), is_in_incident)
         runs = _track_runs(*by_slice, self.horizons, self.returns, *by_slot)
-        return SliceActivity(panel, keys, slices, presence & (implied[:, None] > 0), *runs)
+        return SliceActivity(panel, slices, presence & (implied[:, None] > 0), *runs)
 
 
 def _limit_exposure(
@@ -247,8 +250,8 @@ def _estimate_rate_factors(counts: NDArray[np.intp]) -> Float64Array:
     return np.asarray(1 - chance_share * np.maximum(1 - counts.mean() / counts, 0))
 
 
-def _list_slice_keys(rows: Rows) -> NDArray[np.uint64]:
-    """Return `[n, 3 or 4]`: the keys of each row's sender, receiver, channel and bank.
+def _list_slice_keys(rows: Rows) -> list[NDArray[np.uint64]]:
+    """Return the keys of each row's sender, receiver, channel and, if it is known, bank.
 
     The key of an account in one role is the complement of its key in the other.
     """
@@ -265,7 +268,7 @@ def _list_slice_keys(rows: Rows) -> NDArray[np.uint64]:
                 rows.is_own[:, 0], bank_keys[transfers.dst_bank], ~bank_keys[transfers.src_bank]
             )
         )
-    return np.column_stack(columns)
+    return columns
 
 
 @lru_cache(maxsize=1024)

@@ -166,8 +166,9 @@ class RowReader:
                 return None
             first = Clock(min(first_time, scored_end))
             slots = self._assign_slots(sample, times[is_scored], first, Batch(scored_end))
-        rows = self.index.add_rows(graph, sample, slots, frozen_at)
         later = unscored.select_rows(~is_scored)
+        del unscored, times
+        rows = self.index.add_rows(graph, sample, slots, frozen_at)
         return History(sample, rows, later, end, read_ids(graph, later.rows))
 
     def read_batch(

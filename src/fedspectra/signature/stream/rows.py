@@ -1,5 +1,6 @@
 """Relates each row to the rows before it, in the same way for the history and for new rows."""
 
+from collections.abc import Callable
 from dataclasses import dataclass
 from functools import cached_property
 from typing import Any
@@ -20,6 +21,7 @@ MAX_COPY_DELAY = DAY_SECONDS + HOUR_SECONDS
 """The seconds within which a row with a new timestamp is recognized by one of its ids."""
 ROLE_MASKS = np.array([0, 2**64 - 1], np.uint64)
 """An account's key as a receiver is the complement of its key as a sender."""
+_CHUNK_ROW_COUNT = 1 << 18
 _MIN_CONFIRMED_ROW_COUNT = 3
 """Fewer appended copies are not worth reading all rows of their senders, which may be hubs."""
 
@@ -150,7 +152,8 @@ class RowIndex:
         numbers = self._row_count + np.maximum(np.cumsum(~is_backfill, dtype=np.float64), 1)
         self._row_count = int(numbers[-1])
         nodes = np.column_stack([transfers.src, transfers.dst])
-        endpoint_keys = graph.node_keys[nodes]
+        endpoint_keys, is_own = graph.node_keys[nodes], graph.account_rows[nodes] >= 0
+        del nodes
 
         payment_keys = hash_columns(*endpoint_keys.T, transfers.amount)
         copy_keys = hash_columns(payment_keys, transfers.end_to_end_key)
@@ -161,6 +164,7 @@ class RowIndex:
                 hash_columns(payment_keys, transfers.transfer_key), times
             )
             has_repeated_id = (delays <= MAX_COPY_DELAY) & (transfers.transfer_key != 0)
+        del payment_keys, copy_keys
         if self._saved_counts is not None:
             is_repeated = (copy_delays <= SLOT_SECONDS) | has_repeated_id
             # After a rewrite, any row can repeat its former version with another timestamp.
@@ -170,23 +174,32 @@ class RowIndex:
             )
             copy_delays[is_moved], has_repeated_id[is_moved] = np.inf, False
 
-        leg_keys = np.column_stack(
-            [hash_columns(each, transfers.amount, transfers.timestamp) for each in endpoint_keys.T]
-        )
-        leg_delays = self._legs.add_keys(leg_keys.ravel(), times.repeat(2))[0].reshape(-1, 2)
-        has_legs = (transfers.src != transfers.dst) & (transfers.amount is not None)
+        def find_repeated_legs(rows: slice) -> BoolArray:
+            chunk = transfers.select_rows(rows)
+            keys = [
+                hash_columns(each, chunk.amount, chunk.timestamp) for each in endpoint_keys[rows].T
+            ]
+            delays = self._legs.add_keys(np.column_stack(keys).ravel(), times[rows].repeat(2))[0]
+            has_legs = (chunk.src != chunk.dst) & (chunk.amount is not None)
+            return np.asarray(has_legs & ~_holds_for_both(delays.reshape(-1, 2) > SLOT_SECONDS))
+
+        has_repeated_leg = map_chunks(find_repeated_legs, len(times))
 
         slot_indices = slots.indices[is_sampled]
         is_learned = (slots.edges[1:] < frozen_at)[slot_indices]
         is_counted = is_learned & ~is_backfill & ~has_repeated_id & (copy_delays > SLOT_SECONDS)
         positions = self._learned_count + np.cumsum(is_counted, dtype=np.float64)
         self._learned_count = float(positions[-1])
-        distances = self._add_pairs(endpoint_keys, positions, is_learned)
+        distances = map_chunks(
+            lambda rows: self._add_pairs(endpoint_keys[rows], positions[rows], is_learned[rows]),
+            len(times),
+        )
         pair_distances = distances[::2]
         # A pair counts once per period, so a block whose pairs recur stays visible.
         is_partner = (pair_distances > numbers % self._partner_distance) & ~is_backfill
-        role_keys = endpoint_keys ^ ROLE_MASKS
-        partner_counts = _count_endpoints(self._partners, role_keys, numbers, is_partner)
+        partner_counts = _count_endpoints(
+            self._partners, endpoint_keys ^ ROLE_MASKS, numbers, is_partner
+        )
         activities = _count_endpoints(self._activities, endpoint_keys, positions, is_counted)
         activities /= -np.expm1(-positions / self._activities.decay_distance)[:, None]
         usual_shares = activities / self._activities.decay_distance
@@ -194,6 +207,7 @@ class RowIndex:
         recent_shares = (recent_counts - 2) / (
             PARAMETERS.burst_multiple * self._bursts.decay_distance
         )
+        del recent_counts
         is_routine = (
             is_current
             & (copy_delays > SLOT_SECONDS)
@@ -209,12 +223,12 @@ class RowIndex:
             is_timed=is_timed,
             is_current=is_current,
             endpoint_keys=endpoint_keys,
-            is_own=graph.account_rows[nodes] >= 0,
+            is_own=is_own,
             bank_codes=graph.bank_codes,
             copy_delays=copy_delays,
             copy_counts=copy_counts,
             has_repeated_id=has_repeated_id,
-            has_repeated_leg=has_legs & ~_holds_for_both(leg_delays > SLOT_SECONDS),
+            has_repeated_leg=has_repeated_leg,
             has_lookback=positions > self._lookback,
             is_new_pair=pair_distances > self._lookback,
             has_known_reverse=distances[1::2] <= self._lookback,
@@ -234,12 +248,26 @@ class RowIndex:
         return self._pairs.add_keys(keys.ravel(), numbers.repeat(2), is_counted)[0]
 
 
+def map_chunks(function: Callable[[slice], NDArray[Any]], row_count: int) -> NDArray[Any]:
+    """Return the joined results of `function` for consecutive slices of `row_count` rows.
+
+    A history has millions of rows, whose temporary arrays would set a client's peak memory.
+    """
+    starts = range(0, max(row_count, 1), _CHUNK_ROW_COUNT)
+    return np.concatenate([function(slice(each, each + _CHUNK_ROW_COUNT)) for each in starts])
+
+
 def _count_endpoints(
     counter: DecayingCounter, keys: NDArray[np.uint64], numbers: Float64Array, is_counted: BoolArray
 ) -> Float64Array:
     """Return the earlier counts of the `[n, 2]` `keys` of the rows `numbers`, and add the keys of
     the rows that `is_counted` selects."""
-    return counter.add_keys(keys.ravel(), numbers.repeat(2), is_counted.repeat(2))[1].reshape(-1, 2)
+
+    def add_chunk(rows: slice) -> Float64Array:
+        arguments = keys[rows].ravel(), numbers[rows].repeat(2), is_counted[rows].repeat(2)
+        return counter.add_keys(*arguments)[1].reshape(-1, 2)
+
+    return map_chunks(add_chunk, len(keys))
 
 
 def _holds_for_both(condition: BoolArray) -> BoolArray:

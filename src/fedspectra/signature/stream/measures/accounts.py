@@ -8,6 +8,7 @@ from fedspectra.detection import stream_statistics
 from fedspectra.detection.stream_parameters import STREAM_PARAMETERS as PARAMETERS
 from fedspectra.signature.stream.measures.base import MIN_ROW_COUNT, Measure, Moments, SlotFeatures
 from fedspectra.signature.stream.panel import BANKS, EXTERNAL_ACCOUNTS, HORIZONS, OWN_ACCOUNTS
+from fedspectra.signature.stream.rows import ROLE_MASKS
 
 _BUSIER_HORIZONS = np.maximum(np.arange(len(HORIZONS)) - 6, 0)
 """By horizon: the one within which the slices are expected that are 3 times as busy."""
@@ -52,7 +53,10 @@ class ReversedRoles(Measure):
 
     def measure_slots(self, slots: SlotFeatures) -> Moments | None:
         activity, panel, is_routine = slots.activity, slots.activity.panel, slots.rows.is_routine
-        opposites, slices = panel.find_slices(~activity.keys[:, :2]), activity.slices
+        opposites, slices = (
+            panel.find_slices(slots.rows.endpoint_keys ^ ~ROLE_MASKS),
+            activity.slices,
+        )
         is_reversed = panel.is_one_way[opposites[:, 0]] | panel.is_one_way[opposites[:, 1]]
         is_one_way = is_reversed | panel.is_one_way[slices[:, 0]] | panel.is_one_way[slices[:, 1]]
         total, exposure = (slots.sum_by_stratum(is_routine & m) for m in (is_reversed, is_one_way))

@@ -67,12 +67,15 @@ class IdGaps(Measure):
     @classmethod
     def fit(cls, history: SlotFeatures) -> Self | None:
         """Describe the ids of `history`, or return None if they are not a counter."""
+        id_count = history.sample.has_sampled_id.sum()
+        min_count = 0.25 * id_count + 100
+        ids = np.sort(np.append(_list_ids(history)[0], history.conditions.waiting_ids))
+        if np.count_nonzero(np.diff(ids >> ID_BLOCK_BITS) == 0) < min_count:
+            return None  # Only an id after another one of its block can have a gap.
+        del ids
         slot_indices, gaps, _ = cls()._measure_gaps(history)
-        gaps, id_count = gaps[history.is_healthy[slot_indices]], history.sample.has_sampled_id.sum()
-        if (
-            len(gaps) < 0.25 * id_count + 100
-            or (median := np.median(gaps)) > PARAMETERS.max_median_id_gap
-        ):
+        gaps = gaps[history.is_healthy[slot_indices]]
+        if len(gaps) < min_count or (median := np.median(gaps)) > PARAMETERS.max_median_id_gap:
             return None
         gaps = gaps.clip(max=(max_gap := float(PARAMETERS.max_id_gap_multiple * median)))
         return cls(

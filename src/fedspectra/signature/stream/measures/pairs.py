@@ -15,6 +15,7 @@ from fedspectra.signature.stream.measures.base import (
     Moments,
     SlotFeatures,
 )
+from fedspectra.signature.stream.rows import map_chunks
 
 _COARSE_CELL_COUNT = 4 * AMOUNT_CLASS_COUNT
 _ACTIVITY_EDGES = np.array([0.01, 1.0, 4.0, 30.0])
@@ -81,7 +82,10 @@ class NewPairs(_NoveltyMeasure):
     @staticmethod
     def _compute_values(slots: SlotFeatures) -> tuple[Float64Array, NDArray[np.intp]]:
         is_new, cells = _NoveltyMeasure._compute_values(slots)
-        levels = _ACTIVITY_EDGES.searchsorted(slots.rows.activities)
+        activities = slots.rows.activities
+        levels = map_chunks(
+            lambda rows: _ACTIVITY_EDGES.searchsorted(activities[rows]).astype(np.int16), len(cells)
+        )
         activity_cells = levels[:, 0] * (len(_ACTIVITY_EDGES) + 1) + levels[:, 1]
         return is_new, cells + _COARSE_CELL_COUNT * activity_cells
 
