@@ -65,6 +65,7 @@ later one replaced. [Targets](targets.md) has each target beside its measurement
 - [Reading users' files](input-files.md)
 - [Kept messages, and scores over HTTP](kept-messages.md)
 - [Fused kernels](fused-kernels.md)
+- [The 40M bank in 32 GiB](bank-memory.md)
 - [A part in a second](part-latency.md)
 - [Every account under a new version](version-pass.md)
 - [Stale kernels in Numba's cache](kernel-cache.md)
