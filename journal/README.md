@@ -111,6 +111,7 @@ later one replaced. [Targets](targets.md) has each target beside its measurement
 - [A restore beside replicas that keep their data](restore-fencing.md)
 - [An offline restore that fences the old cluster](restore-offline.md)
 - [The time of a round](round-latency.md)
+- [What a round across sites waits for](wide-area-round.md)
 - [Restarting an etcd member whose disk may be old](safe-rejoin.md)
 - [When a round seals](sealing.md)
 - [Why `simulate` takes longer than at the baseline](simulate-time.md)
