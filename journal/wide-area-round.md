@@ -67,7 +67,9 @@ A trained update waited up to a second for the comparison, whose matching and ma
 A bank posts 20 s before the start and reads a third of that later, when all peers have posted. Rounds under 18 s apart have no such time, and keep the earlier order, so `simulate` decides as before.
 The bank's long poll pauses meanwhile, because a second connection would cost each of 10,000 banks a handshake. A rollback can therefore arrive 14 s late, but still before the training.
 
-EVIDENCE
+Eight simulated banks, three of them faulty, were run with the comparison moved before the training. With the part already there, all three were flagged in the same rounds as before,
+and as much evidence counted. With every part arriving just after the comparison, all evidence of matching and counts was exactly one round late. Two banks were flagged in the same round, by
+their own rows. The third, whose fault began while matching was starting, was flagged three rounds later instead of one.
 
 ## Slow links
 
@@ -80,6 +82,10 @@ Old and new code side by side, one run each. Seconds per round, and etcd's lost 
 | 8 Mbit/s, CUBIC, 100 banks | 17.2 to 21.6 (0) | 17.0 to 18.0 (0) |
 
 The machine was overloaded during the second row, in which banks moved between the replicas in both runs, and more often with the new code.
+
+With 400 complete clients at 50 Mbit/s, etcd lost its leader for 3 s in the downloads of version 1, and in no later round. The first updates had trickled in, so no replica knew
+that its link was slow, and the window doubled with each round trip. It now grows as on a limited link until one version has been downloaded.
+**That cause is inferred:** one run of `benchmarks.wide_area` with trickling updates had no election with either rule. The banks' first mailbox requests fell into the same second.
 
 ## What stands in the way
 

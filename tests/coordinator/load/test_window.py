@@ -7,6 +7,7 @@ from types import SimpleNamespace
 import pytest
 
 from fedspectra.coordinator.load.capacity import CapacityMeter
+from fedspectra.coordinator.load.monitor import LoadMonitor
 from fedspectra.coordinator.load.saturation import LinkSaturation
 from fedspectra.coordinator.load.slowness import SAMPLE_INTERVAL
 from fedspectra.coordinator.load.window import (
@@ -148,3 +149,18 @@ async def test_burst_starts_with_what_a_link_that_is_not_limited_has_just_carrie
     window.observe_link(LinkState.CLEAR, is_limited, capacity.get_proven_bytes(1 + age))
     tasks = await start_transfers(window, 40)
     assert sum(task.done() for task in tasks) == expected_count
+
+
+@pytest.mark.parametrize(("version", "expected_gain"), [(1, 0.2), (2, 1.0)])
+async def test_window_grows_cautiously_until_the_link_has_carried_a_version(version, expected_gain):
+    load = LoadMonitor({}, float)
+    for _ in range(version + 1):
+        load.start_round()
+    load.needs_admission = lambda: True
+    tasks = await start_transfers(load.downloads, 40)
+    load._sample_link([])
+    limit = load.downloads.limit
+    load.downloads.finish_transfer("0")
+    assert load.downloads.limit - limit == pytest.approx(expected_gain * TRANSFER_BYTES)
+    for task in tasks:
+        task.cancel()

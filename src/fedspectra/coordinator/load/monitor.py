@@ -187,6 +187,7 @@ class LoadMonitor:
         self.uploads.scale = self.downloads.scale = self.copies.scale = self.get_size_scale()
         self.downloads.is_adaptive = self.needs_admission()
         is_congested, is_limited = False, self.get_saturated_time() > MIN_LIMITED_TIME
+        is_limited |= not self.saturation.is_measured()  # Fast growth would overshoot a slow link.
         proven_bytes = self.capacity.get_proven_bytes(time.monotonic())
         for link in filter(None, map(self.links.get, copy_targets)):
             self.copies.observe_link(link.estimate_state("outbound"), is_limited, proven_bytes)

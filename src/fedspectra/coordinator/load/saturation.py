@@ -34,6 +34,13 @@ class LinkSaturation:
         """Return whether the link has carried a whole round without being limited."""
         return self._round_count > 1 and not self.is_limited()
 
+    def is_measured(self) -> bool:
+        """Return whether the link has carried a new version's downloads.
+
+        They are the first burst, because the banks start and send their first updates at any time.
+        """
+        return self._round_count > 2
+
     def observe_link(self, now: float, is_congested: bool, has_waiters: bool) -> None:
         """Apply one sample. `has_waiters` says that transfers wait for a window."""
         if is_congested:
