@@ -43,7 +43,7 @@ One run each. Replicas, banks and the packet relay shared 4 cores, so **the time
 
 At 50 Mbit/s, with 1.6 GB and rounds of 45 s, a round took 14.2 s before the start and 14.1 to 16.9 s during it. The replicas grew by at most 215 MiB, and etcd kept its
 leader during the start. It had been transferred once in the cold first round, in which a replica counted as slow. 158 banks had all histories when the run ended after 197 s.
-The rounds took 70 s of that, and the busiest link needs 102 s. The earlier code was not run at this rate.
+The rounds took 75 s of that, and the busiest link needs 102 s. The earlier code was not run at this rate.
 
 Six complete clients with rounds of 50 s finished their start in the round after the first append. Every bank's next part had matching evidence in its own round.
 Ten banks of 0.4 had count scores in every sampled update while the replicas were upgraded one at a time, with half of the banks upgraded, and with a replica killed and restarted.

@@ -37,7 +37,10 @@ _MAX_BATCH_LENGTH = 2048
 """A batch takes several iterations of two busy event loops, whatever its length."""
 _MAX_BATCH_BYTES = 512 << 10
 _MAX_BATCH_COUNT = 4
-"""In progress per host and lane."""
+"""In progress per host and lane. A further one starts only for a large request."""
+_LARGE_REQUEST_BYTES = 8 << 10
+_MIN_BATCH_INTERVAL = 0.03
+"""Within one site, the batches would otherwise follow each other with a few requests each."""
 _MEMBER_INTERVAL = 1.0
 _REPLY_DECODER = msgspec.msgpack.Decoder(MailboxReply)
 _Reply = asyncio.Future[MailboxReply | None]
@@ -159,8 +162,8 @@ class MailboxRouter:
         """
         reply: _Reply = asyncio.get_running_loop().create_future()
         queue = self._queues[host, request.is_bulk or request.reads == "bulk"]
-        queue.append(((bank, msgspec.msgpack.encode(request)), reply))
-        if queue.sender_count < _MAX_BATCH_COUNT:
+        queue.append(((bank, body := msgspec.msgpack.encode(request)), reply))
+        if queue.sender_count < (_MAX_BATCH_COUNT if len(body) >= _LARGE_REQUEST_BYTES else 1):
             queue.sender_count += 1
             self._senders.add(sender := asyncio.create_task(self._send_batches(host, queue)))
             sender.add_done_callback(self._senders.discard)
@@ -169,7 +172,7 @@ class MailboxRouter:
     async def _send_batches(self, host: str, queue: _BatchQueue) -> None:
         try:
             while queue:
-                batch, byte_count = _BatchQueue(), 0
+                batch, byte_count, started_at = _BatchQueue(), 0, time.monotonic()
                 while queue and len(batch) < _MAX_BATCH_LENGTH and byte_count < _MAX_BATCH_BYTES:
                     batch.append(queue.popleft())
                     byte_count += len(batch[-1][0][1])
@@ -180,6 +183,8 @@ class MailboxRouter:
                 for content in contents:
                     if not (reply := queue.popleft()[1]).cancelled():
                         reply.set_result(content and _REPLY_DECODER.decode(content))
+                if byte_count < _MAX_BATCH_BYTES:
+                    await asyncio.sleep(started_at + _MIN_BATCH_INTERVAL - time.monotonic())
         finally:
             queue.sender_count -= 1
 
