@@ -69,7 +69,8 @@ def _report_processes(results: Results) -> dict[str, object]:
 def _report_evidence(results: Results, source: str) -> float | None:
     """Return the share of new snapshots whose evidence was at most a round late.
 
-    It omits the last round, which has no successor.
+    It omits the last round, which has no successor. Matching repeats an unchanged verdict only once
+    per slot, so its share is meaningful only if the round interval is at least a slot.
     """
     print(f"\nNew snapshots by the rounds until their {source} evidence counted (None: never)")
     measured = []
