@@ -49,7 +49,17 @@ Six complete clients with rounds of 50 s finished their start in the round after
 Ten banks of 0.4 had count scores in every sampled update while the replicas were upgraded one at a time, with half of the banks upgraded, and with a replica killed and restarted.
 
 **Cost.** At 10,000 banks, `Mailbox` alone needs 0.7 to 1.0 s a round where it needed 0.45 s, now divided among the replicas. The busiest has about 0.36 s. The bytes per pair
-cost cache misses; inlining their updates gained nothing. An idle bank sends no further request. The cost of the routing at that size was not measured.
+cost cache misses; inlining their updates gained nothing. An idle bank sends no further request.
+
+With HTTP and routing, only 1,500 banks fitted the 4 cores (`python -m benchmarks.consortium --banks 1500 --quick --no-faults --interval 8 --straggler-share 0`):
+
+| | Round, s | Replicas' CPU per round, s |
+|---|---|---|
+| Before | 3.8, 4.0, 4.0 | 12.3, 12.3, 9.7 |
+| Four batches in progress per host, without a pause | 6.9 | 14.4 |
+| Further batches only for requests of 8 KiB, and 30 ms between small ones | 4.0, 4.4, and one run stopped after 70 s | 13.1, 9.5 |
+
+The other runs took about 50 s, and the stopped one left no log. The measurements above predate this last change.
 
 ## What failed
 
