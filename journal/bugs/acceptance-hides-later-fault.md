@@ -18,6 +18,6 @@ Eight changes on the tests' `RunningBank`, seed 0. Each was accepted at its firs
 
 Five of the misses have a kind that the accepted incident also had. The other is a wrong mapping during scaled amounts, which was missed under both rules.
 
-**Not covered.** A later fault of an accepted kind, or within the first hour. A bank that learns of the acceptance before it reads its backlog fits its new baseline on those rows.
+**Not covered.** A later fault of an accepted kind, or within the first hour, or [of silent endpoints after a swap](accepted-swap-reopens-as-drop.md). A bank that learns of the acceptance before it reads its backlog fits its new baseline on those rows.
 
 **Test.** `tests/detection/test_acceptance.py`.

@@ -28,11 +28,25 @@ def test_backlog_opens_only_an_incident_of_an_unrelated_kind(later_name, expecte
     assert accepted.is_accepted and [each.kind for each in later] == expected
 
 
-@pytest.mark.parametrize(("first_hour", "expected"), [(1, []), (2, ["drop"]), (5, ["drop"])])
-def test_drop_in_a_backlog_is_accepted_only_if_it_shows_from_the_start(first_hour, expected):
+@pytest.mark.parametrize(
+    ("accepted_name", "drop_name", "first_hour", "expected"),
+    [
+        ("new_pairs", "thinning", 1, []),
+        ("new_pairs", "thinning", 2, ["drop"]),
+        ("new_pairs", "thinning", 5, ["drop"]),
+        ("identical_rows", "silent_accounts", 1, []),
+        ("identical_rows", "silent_accounts", 2, ["drop"]),
+        ("new_pairs", "silent_accounts", 3, []),
+        ("reversed_pairs", "silent_accounts", 3, []),
+        ("reversed_pairs", "silent_banks", 3, []),
+    ],
+)
+def test_drop_in_a_backlog_is_accepted_only_if_it_can_be_a_side_effect(
+    accepted_name, drop_name, first_hour, expected
+):
     def create_interval(hour):
-        scores = {"new_pairs": Score(6.0, rate=0.5)}
-        scores |= {"silent_accounts": Score(6.0, rate=0.5)} if hour >= first_hour else {}
+        scores = {accepted_name: Score(6.0, rate=0.5)}
+        scores |= {drop_name: Score(6.0, rate=0.5)} if hour >= first_hour else {}
         times = {"start_time": 10**6 + 3600 * hour, "end_time": 10**6 + 3600 * (hour + 1)}
         return Interval(token=str(hour), snapshot=1, weight=12, scores=scores, **times)
 

@@ -8,8 +8,14 @@ from msgspec.structs import replace
 from fedspectra.detection.incidents import SIDE_EFFECT_KINDS
 from fedspectra.detection.statistic import Statistic
 from fedspectra.detection.statistics import STATISTICS
+from fedspectra.detection.stream_statistics import SILENT_ACCOUNTS, SILENT_BANKS
 from fedspectra.protocol.evidence import HOUR_SECONDS, Interval
 from fedspectra.protocol.incident import Incident
+
+_DELAYED_STATISTICS = (SILENT_ACCOUNTS, SILENT_BANKS)
+"""They rise with the number of rows that an endpoint has missed, which can take hours."""
+_ENDPOINT_KINDS = frozenset(("swapped", "phantom"))
+"""The kinds of a change that can move rows to other endpoints."""
 
 
 def find_accepted_version(incidents: Sequence[Incident]) -> int:
@@ -23,13 +29,16 @@ def remove_accepted_scores(
     """Return `intervals` without the scores that would open the last accepted incident again.
 
     The backlog of an offline bank can have a new fault, so the scores of an unrelated kind stay.
-    A phantom or a drop can be a side effect, which then shows in the backlog's first hour.
+    A phantom or a drop can be a side effect, which then shows in the backlog's first hour,
+    unless it is in one of `_DELAYED_STATISTICS`.
     """
     accepted = next(each for each in reversed(incidents) if each.is_accepted)
     names = accepted.evidence.keys() & STATISTICS.keys()
     kinds = {"stale", accepted.kind, *(STATISTICS[name].kind for name in names)}
     first_end, first_intervals = _select_first_hour(intervals, accepted.ended_at)
     unrelated = [each for each in STATISTICS.values() if each.kind not in kinds]
+    if kinds & _ENDPOINT_KINDS:
+        unrelated = [each for each in unrelated if each not in _DELAYED_STATISTICS]
     early_names = {each.name for each in unrelated if each.kind not in SIDE_EFFECT_KINDS}
     late_names = early_names | {
         each.name for each in unrelated if not _is_elevated(each, first_intervals)

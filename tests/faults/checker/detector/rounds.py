@@ -232,6 +232,9 @@ def _remove_accepted_scores(interval: dict, intervals: list[dict], bank: Bank) -
         kind, drift = STATISTICS[name].kind, STATISTICS[name].drift
         if kind in {"stale", *bank.accepted_kinds}:
             return False
+        has_other_endpoints = not {"swapped", "phantom"}.isdisjoint(bank.accepted_kinds)
+        if has_other_endpoints and name in {"silent_accounts", "silent_banks"}:
+            return False
         total = sum(i.get("weight", 1) * i.get("scores", {}).get(name, [0])[0] for i in first)
         is_elevated = total > drift / 2 * sum(each.get("weight", 1) for each in first)
         is_early = interval.get("start_time", math.inf) < hour_end
