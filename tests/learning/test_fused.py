@@ -10,6 +10,7 @@ from fedspectra.learning import (
     ascending_pass,
     create_initial_parameters,
     layerwise,
+    messages,
     register_architecture,
 )
 from fedspectra.learning.ascending_pass import AscendingPass
@@ -102,6 +103,21 @@ def test_pass_has_the_scores_of_the_predictor_with_any_share_of_kept_accounts(
     expected = predictor.predict_probabilities(rows)
     monkeypatch.delattr(MessageTable, "encode_nodes")  # No score may be missing.
     np.testing.assert_allclose(current.predict_probabilities(rows), expected, 1e-5)
+
+
+def test_pass_gives_pytorch_at_most_a_batch_of_accounts_at_once(monkeypatch):
+    monkeypatch.setattr(messages, "BATCH_SIZE", 100)
+    graph, model = build_graph(*create_frames(0)), replace(MODEL, hidden_size=128)
+    predictor, row_counts = Predictor(graph, create_initial_parameters(model, 0), model), []
+    predictor.network.classifier.register_forward_hook(
+        lambda _, inputs, logits: row_counts.append(len(logits))
+    )
+    current = AscendingPass(MessageTable(predictor), 1)
+
+    while not current.has_scores:
+        (current.fill_scores if current.has_messages else current.fill_messages)(lambda: False)
+
+    assert sum(row_counts) == graph.account_count and max(row_counts) <= 100
 
 
 @numba.njit

@@ -36,6 +36,7 @@ class AscendingPass:
         self.table, self.min_revision = table, min_revision
         self.has_messages = self.has_scores = False
         self._encoded_count = self._scored_count = self._completed_revision = 0
+        self._chunk_size = table.limit_chunk_size(_CHUNK_SIZE)
         graph = table.predictor.builder.graph
         byte_count = bisect_left(
             range(1, _MAX_KEPT_BYTES_PER_ACCOUNT * graph.account_count),
@@ -66,7 +67,7 @@ class AscendingPass:
 
         node_count = table.predictor.builder.graph.node_count
         self._encoded_count = visit_nodes(
-            encode_chunk, self._encoded_count, node_count, is_interrupted, _CHUNK_SIZE
+            encode_chunk, self._encoded_count, node_count, is_interrupted, self._chunk_size
         )
         self.has_messages = self._encoded_count == node_count
 
@@ -92,7 +93,7 @@ class AscendingPass:
                     self._logits[nodes] = table.compute_logits(targets)
 
         self._scored_count = visit_nodes(
-            score_chunk, self._scored_count, graph.node_count, is_interrupted, _CHUNK_SIZE
+            score_chunk, self._scored_count, graph.node_count, is_interrupted, self._chunk_size
         )
         if self._scored_count == graph.node_count:
             self.has_scores, self._arena = True, _Arena(0)

@@ -91,8 +91,8 @@ class MessageTable:
         capacity = get_capacity(self._message_bytes + _PARTNER_BYTES)
         self._partner_records = np.zeros((capacity, PARTNER_WORD_COUNT), np.uint32)
         self._described_count = 0
-        while not is_deferred and not self.has_partner_records:
-            self.fill_partner_records(lambda: False)
+        if not is_deferred:
+            self.complete_partner_records()
 
     @property
     def has_partner_records(self) -> bool:
@@ -175,6 +175,20 @@ class MessageTable:
         if self._described_count == node_count:
             self._described_count = len(records)  # `advance_graph` describes later nodes.
             self._builder = self._builder.with_partner_table(records)
+
+    def complete_partner_records(self) -> None:
+        """Take all remaining steps of `fill_partner_records`."""
+        while not self.has_partner_records:
+            self.fill_partner_records(lambda: False)
+
+    def limit_chunk_size(self, size: int) -> int:
+        """Return how many of `size` nodes `encode_nodes` and `compute_logits` may take at once.
+
+        Without fused kernels, their temporary arrays have a state for each edge of all nodes.
+        """
+        if self._weights:
+            return size
+        return min(size, BATCH_SIZE, get_chunk_size(self._builder, sys.maxsize))
 
     def list_outdated_nodes(self, start: int, stop: int, min_revision: int) -> UInt32Array:
         """Return the nodes of `start:stop` that have no message of `min_revision` or later."""

@@ -8,8 +8,12 @@ import pytest
 
 from fedspectra.client.scoring import incremental
 from fedspectra.client.scoring.epochs import EpochStore
+from fedspectra.graph import memory
+from fedspectra.graph.transfers import Overlay
 from fedspectra.learning import ascending_pass, messages
 from fedspectra.learning.inputs import builder
+from fedspectra.repair import Repair
+from fedspectra.repair.changes import Change
 from fedspectra.system import memory_limit
 from tests.support.client.scoring.published import has_scores, read_latest_scores
 from tests.support.client.scoring.publisher import ACCOUNT_COUNT
@@ -162,3 +166,21 @@ def test_bank_without_memory_for_two_tables_changes_its_epoch_at_once(bank, monk
     change_version(bank)
 
     assert set(pl.concat(bank.publish_once())["model_version"]) == {2}
+
+
+@pytest.mark.parametrize("is_repair_later", [False, True])
+def test_version_applies_if_a_repair_takes_the_memory_of_its_messages(
+    bank, monkeypatch, is_repair_later
+):
+    limit_memory(bank, monkeypatch, 180)
+    change_version(bank)
+    if is_repair_later:
+        with monkeypatch.context() as patch:
+            patch.setattr(bank.publisher, "_is_pass_due", lambda: False)
+            bank.publish_once()
+    rows = np.arange(0, len(bank.transfers), 6, dtype=np.uint32)
+    monkeypatch.setattr(memory, "_BYTES_PER_HIDDEN_ROW", 160)  # As with 24 rows per account.
+    graph = bank.graphs.store.get_latest().with_overlay(Overlay(rows))
+    bank.graphs.publish_repair(Repair(graph, (Change("copy", rows),)))
+
+    check_final_scores(bank)

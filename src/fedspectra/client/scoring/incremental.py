@@ -99,15 +99,27 @@ class IncrementalScorer:
         Each call takes one step, for as long as `is_preparing`.
         """
         if self._pass is None:
-            assert self.next_epoch is not None
-            self._table.make_room_for_successor()
-            self._pass = AscendingPass(self._create_table(self.next_epoch, is_deferred=True), 1)
+            self._start_next_epoch()
         elif self._pass.has_messages:
             self._pass.fill_scores(is_interrupted)
         else:
             self._pass.fill_messages(is_interrupted)
-        if self.next_epoch and self._pass.has_messages:
-            self.epoch, self._table, self.next_epoch = self.next_epoch, self._pass.table, None
+            if self.next_epoch and self._pass.has_messages:
+                self.epoch, self._table, self.next_epoch = self.next_epoch, self._pass.table, None
+
+    def _start_next_epoch(self) -> None:
+        """Create the table of `next_epoch`. It applies at once if two tables no longer fit.
+
+        A repair can have taken their memory since `can_prepare`.
+        """
+        assert self.next_epoch is not None
+        table = self._create_table(self.next_epoch, is_deferred=True)
+        if table.has_room_for_successor():
+            self._table.make_room_for_successor()
+            self._pass = AscendingPass(table, 1)
+            return
+        self.epoch, self._table, self.next_epoch = self.next_epoch, table, None
+        table.complete_partner_records()
 
     def score_rows(self, rows: AccountRows) -> pl.DataFrame:
         """Return the `create_score_frame` of the distinct account `rows`."""
