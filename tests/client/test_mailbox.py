@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 from collections import Counter
 
+import msgspec
 import pytest
 
 from fedspectra.client import mailbox as client_module
@@ -12,8 +13,9 @@ from fedspectra.client.participant import Participant
 from fedspectra.coordinator import mailbox as mailbox_module
 from fedspectra.coordinator.load import background
 from fedspectra.coordinator.mailbox_forwarding import MailboxRouter
-from fedspectra.protocol.mailbox import BulkItem, Item
+from fedspectra.protocol.mailbox import MAILBOX_PATH, BulkItem, Item, MailboxRequest
 from fedspectra.transport import ConnectionPool
+from fedspectra.transport.failover import order_replicas
 from tests.support.coordinator.cluster import run_cluster
 from tests.support.polling import wait_until
 
@@ -75,6 +77,27 @@ async def test_histories_are_forwarded_only_if_their_replica_is_unreachable(
         for client in clients.values():
             assert {item.bank for item in await receive_items(client, len(NAMES))} == {*NAMES}
         assert bool(forwarded_items) != is_replica_reachable
+
+
+async def test_bulk_lane_tries_an_unreachable_replica_once(tmp_path, monkeypatch):
+    async with run_clients(tmp_path, monkeypatch) as (cluster, clients):
+        name, client = NAMES[0], clients[NAMES[0]]
+        host_port = order_replicas(cluster.addresses, name)[0].port
+        send_request, failed_requests = ConnectionPool.send_request, []
+
+        async def send_to_reachable(pool, method, path, *arguments, **options):
+            if not (path.startswith("/v1/") or path == "/readyz") or pool.port != host_port:
+                return await send_request(pool, method, path, *arguments, **options)
+            if path == MAILBOX_PATH:
+                body = b"".join(arguments[0])
+                failed_requests.append(msgspec.msgpack.decode(body, type=MailboxRequest))
+            raise TimeoutError("injected partition")
+
+        monkeypatch.setattr(ConnectionPool, "send_request", send_to_reachable)
+        for prefix in (b"1", b"2", b"3"):
+            await client.exchange_items([BulkItem(name, prefix + 2 * HISTORY)])
+            assert await receive_items(client, 1) == [Item(name, prefix + 2 * HISTORY)]
+        assert [each.reads for each in failed_requests if each.reads != "prompt"] == ["nothing"]
 
 
 async def test_refused_items_wait_in_order_and_are_not_uploaded_in_vain(tmp_path, monkeypatch):

@@ -8,6 +8,7 @@ import msgspec
 import numpy as np
 import pytest
 
+from benchmarks.matching.network import START_TIME
 from fedspectra.coordinator.mailbox import Mailbox
 from fedspectra.graph.transfers import TransferPart
 from fedspectra.matching.checkpoints import Checkpoints
@@ -18,9 +19,10 @@ from fedspectra.matching.history_rows import (
     encode_history,
 )
 from fedspectra.matching.keys import PairKey
+from fedspectra.matching.ledger import PEER
 from fedspectra.matching.peers import Peer
 from fedspectra.matching.sampling import RowSampler
-from fedspectra.protocol.evidence import DAY_SECONDS
+from fedspectra.protocol.evidence import DAY_SECONDS, SLOT_SECONDS
 from fedspectra.reconciliation.session import Bundle
 from fedspectra.reconciliation.timeline import build_timeline
 from tests.support.matching import Consortium, create_payments
@@ -183,6 +185,34 @@ def test_rows_that_arrive_with_the_next_sessions_first_envelope_are_kept():
     start.counts.clear()
     start.run_steps(range(7, 14))
     assert start.counts["hashes"] == BANK_COUNT - 1
+    assert_all_rows_have_matched(start)
+
+
+@pytest.mark.parametrize(("delayed_step", "history_count"), [(1, 9), (5, 0)])
+def test_delayed_envelopes_of_ended_sessions_do_not_stop_matching(delayed_step, history_count):
+    """Step 1 has the first envelopes of the sessions, which name no session of the recipient."""
+    start, delayed = Start(), {}
+    delay_items = start.delay_items
+
+    def record_items(sender, items):
+        if start.step == delayed_step:
+            delayed.setdefault(sender, [each for each in items if each.bank == "banka"])
+        return delay_items(sender, items)
+
+    start.delay_items = record_items
+    start.run_steps(range(6))
+    for name in start.series:
+        start.network.restart_bank(name)
+    start.run_steps(range(6, 11)).counts.clear()
+    assert sum(map(len, delayed.values())) == BANK_COUNT - 1
+    start.network.sent_items = delayed
+    start.network.deliver_items(10)
+    start.run_steps(range(11, 18))
+
+    assert start.counts["hashes"] == history_count
+    ledger = start.network.sessions["banka"].matching._exchange.matcher._ledger
+    latest_rows = ledger.rows[ledger.rows["slot"] == START_TIME // SLOT_SECONDS + 17]
+    assert len(set(latest_rows["peer"][latest_rows["holder"] == PEER])) == BANK_COUNT - 1
     assert_all_rows_have_matched(start)
 
 

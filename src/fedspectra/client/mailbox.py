@@ -3,10 +3,10 @@
 import asyncio
 import logging
 import random
+import time
 from collections import defaultdict, deque
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Iterable
 from contextlib import suppress
-from functools import partial
 
 import msgspec
 
@@ -35,6 +35,8 @@ _FRAMING_BYTES = 8
 _MAX_UNREAD_BYTES = 64 << 20
 """The bulk lane is not read further until `take_replies` has returned so many bytes."""
 _MIN_RETRY_DELAY, _MAX_RETRY_DELAY = 1.0, 64.0
+_FAILURE_PERIOD = 60.0
+"""A replica is tried last for so many seconds after a failure, as a silent one costs a timeout."""
 _REQUEST_ERRORS = FedspectraError, OSError, msgspec.DecodeError
 
 
@@ -81,6 +83,8 @@ class MailboxClient:
         """The writer for each replica, and the reader."""
         self._write_lock = asyncio.Lock()
         """One writer at a time, so that a replica has a request per bank to admit, at most."""
+        self._retry_times: dict[ReplicaAddress, float] = {}
+        """By failed replica: the monotonic time from which the writers prefer it again."""
         self.cursor = self._bulk_cursor = MailboxCursor()
         self._unposted = _UnpostedItems()
         self._unposted_bulk = defaultdict[ReplicaAddress, _UnpostedItems](_UnpostedItems)
@@ -181,40 +185,25 @@ class MailboxClient:
         self.cursor = reply.cursor
         self._replies.append(reply)
         if reply.has_bulk and not (self.is_reading or self._is_closed):
-            reader = self._try_replicas(None, self._read_batches)
-            self._tasks[None] = self._task_group.create_task(reader)
+            self._tasks[None] = self._task_group.create_task(self._read_bulk_lane())
 
     def _is_running(self, key: ReplicaAddress | None) -> bool:
         return key in self._tasks and not self._tasks[key].done()
 
-    async def _try_replicas(
-        self, first: ReplicaAddress | None, function: Callable[[ReplicaAddress], Awaitable[None]]
-    ) -> None:
-        """Await `function` with `first`, and after each failure with the bank's next replica.
-
-        It starts again each time, because a repeated request would bypass the admission.
-        """
-        name, failures = self._participant.client_id, {}
-        for replica in sorted(
-            self._participant.list_replicas(name), key=lambda each: each != first
-        ):
-            try:
-                await function(replica)
-                return
-            except _REQUEST_ERRORS as error:
-                failures[replica.name] = str(error)
-        logger.warning("%s: no replica passes histories on: %s", name, failures)
-
-    async def _read_batches(self, replica: ReplicaAddress) -> None:
+    async def _read_bulk_lane(self) -> None:
+        """Read at the replica in use. After a failure, the next `has_bulk` starts this again."""
         has_more = True
-        while has_more and self._unread_bytes < _MAX_UNREAD_BYTES:
-            request = MailboxRequest(cursor=self._bulk_cursor, reads="bulk")
-            _check_reached(reply := await self._participant.post_in_background(replica, request))
-            self._bulk_cursor, has_more = reply.cursor, reply.has_more
-            if reply.items:
-                self._bulk_replies.append(reply)
-                self._unread_bytes += sum(item.byte_count for item in reply.items)
-                self.event_count += 1
+        try:
+            while has_more and self._unread_bytes < _MAX_UNREAD_BYTES:
+                request = MailboxRequest(cursor=self._bulk_cursor, reads="bulk")
+                _check_reached(reply := await self._participant.post_in_background(None, request))
+                self._bulk_cursor, has_more = reply.cursor, reply.has_more
+                if reply.items:
+                    self._bulk_replies.append(reply)
+                    self._unread_bytes += sum(item.byte_count for item in reply.items)
+                    self.event_count += 1
+        except _REQUEST_ERRORS as error:
+            logger.warning("%s: cannot read histories: %s", self._participant.client_id, error)
 
     async def _write_bulk_lane(self, replica: ReplicaAddress, unposted: _UnpostedItems) -> None:
         """Post at `replica`, or through another that is reachable, until nothing is left."""
@@ -223,12 +212,30 @@ class MailboxClient:
             async with self._write_lock:
                 unposted.is_extended.clear()
                 recipient_count = len(unposted)
-                await self._try_replicas(replica, partial(self._post_batches, unposted))
+                await self._try_replicas(replica, unposted)
             has_progress = len(unposted) < recipient_count
             delay = _MIN_RETRY_DELAY if has_progress else min(2 * delay, _MAX_RETRY_DELAY)
             with suppress(TimeoutError):
                 async with asyncio.timeout(random.uniform(0.5, 1) * delay if unposted else 0):
                     await unposted.is_extended.wait()
+
+    async def _try_replicas(self, first: ReplicaAddress, unposted: _UnpostedItems) -> None:
+        """Post `unposted` at `first`, and after each failure at the bank's next replica.
+
+        It starts again each time, because a repeated request would bypass the admission.
+        """
+        name, failures, now = self._participant.client_id, {}, time.monotonic()
+        for replica in sorted(
+            self._participant.list_replicas(name),
+            key=lambda each: (max(self._retry_times.get(each, now), now), each != first),
+        ):
+            try:
+                await self._post_batches(unposted, replica)
+                return
+            except _REQUEST_ERRORS as error:
+                failures[replica.name] = str(error)
+                self._retry_times[replica] = time.monotonic() + _FAILURE_PERIOD
+        logger.warning("%s: no replica passes histories on: %s", name, failures)
 
     async def _post_batches(self, unposted: _UnpostedItems, replica: ReplicaAddress) -> None:
         """Offer each item once. Every request asks for the admission of the next."""

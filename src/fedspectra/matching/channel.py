@@ -34,7 +34,8 @@ class Channel:
     dropped with its status, so a lost envelope makes no row due.
 
     The mailbox keeps a pair's order, so only a later envelope proves a loss. A timeout therefore
-    asks for an empty envelope, and a history that is merely delayed is not sent again.
+    asks for an empty envelope, and a history that is merely delayed is not sent again. A replica
+    that resumes after a pause can still deliver the envelopes of sessions that have ended.
 
     Args:
         level: The least sampling level that this bank accepts.
@@ -46,6 +47,8 @@ class Channel:
     def __init__(self, level: int, key_kinds: tuple[int, ...], can_resume: bool, slot: int) -> None:
         self._session, self._peer_session = 1 + secrets.randbelow((1 << 32) - 1), 0
         self._former_sessions: deque[int] = deque(maxlen=8)
+        self._former_session_rounds: set[int] = set()
+        """The rounds in which those have sent an envelope, since the present session's latest."""
         self._own_level = self.level = level
         self.own_key_kinds = key_kinds
         self.key_kinds: tuple[int, ...] = ()
@@ -55,7 +58,7 @@ class Channel:
         """The latest accepted envelope was created after the peer had read one of this slot."""
         self._peer_checkpoint: int | None = None
         """The end of the peer's rows that have arrived, also in its earlier sessions."""
-        self._idle_round_count, self._retry_rounds = 0, RETRY_ROUNDS
+        self._round_count, self._idle_round_count, self._retry_rounds = 0, 0, RETRY_ROUNDS
         self._reset_streams()
 
     def _reset_streams(self) -> None:
@@ -89,7 +92,13 @@ class Channel:
 
     @property
     def is_broken(self) -> bool:
-        """Whether so much awaits an acknowledgement that this channel must be replaced."""
+        """Whether this channel must be replaced.
+
+        Either too much awaits an acknowledgement, or a delayed envelope of an ended session has
+        replaced the peer's running one.
+        """
+        if len(self._former_session_rounds) > 1:
+            return True
         byte_count = sum(len(group.hashes) for _, group in self._deferred)
         for _, rows, _ in self._unacknowledged.values():
             byte_count += 0 if isinstance(rows, bytes) else sum(len(each.hashes) for each in rows)
@@ -99,10 +108,13 @@ class Channel:
     def accept_envelope(self, envelope: Envelope) -> bool:
         """Process the header of `envelope`, and return whether its rows are the next in order."""
         if envelope.session in self._former_sessions:
+            self._former_session_rounds.add(self._round_count)
             return False
+        self._former_session_rounds.clear()
         if envelope.session != self._peer_session:
-            if not self.is_open and envelope.peer_session not in (0, self._session):
-                self._must_reply = True  # The peer's answer has the checkpoint.
+            is_misaddressed = envelope.peer_session not in (0, self._session)
+            if is_misaddressed and (self.received_count or not self.is_open):
+                self._must_reply = True  # A running session answers, with its checkpoint.
                 return False
             self._former_sessions.append(self._peer_session)
             if (level := max(self._own_level, envelope.level)) != self.level:
@@ -139,6 +151,7 @@ class Channel:
 
     def start_round(self) -> None:
         """Advance the timeout for the peer's history."""
+        self._round_count += 1
         self._idle_round_count += 1
         if self._idle_round_count >= self._retry_rounds:
             self._idle_round_count = 0
