@@ -8,6 +8,7 @@ Found by a model that tested the fix of [the inventory](confirmed-state-outside-
 
 **Fix.** When it compares its data with another epoch, it copies those records from the database into its checkpoint, with the code that `restore` uses for its inputs.
 
-**Cost.** One temporary etcd at that start. As in a restore, the database is read without its log, so it can lack the last moments before a kill.
+**Cost.** One temporary etcd at that start. As in a restore, the database is read without its log, so it can lack the last moments before a kill. **That is still open,**
+with an expected failure. The first test raced with etcd's periodic commit and failed once in CI, so it now commits the databases first.
 
 **Test.** `tests/coordinator/api/test_directives.py`.

@@ -7,6 +7,7 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from fedspectra.coordinator.etcd import admission
+from fedspectra.coordinator.etcd.storage import DATABASE_PATH
 from fedspectra.coordinator.restore import restore_replica
 from fedspectra.coordinator.storage import recovery
 from fedspectra.coordinator.storage.checkpoint import read_checkpoint, save_checkpoint
@@ -125,11 +126,31 @@ async def test_replica_adds_the_directives_that_a_restore_has_not_read(tmp_path,
         await synchronize_disks(cluster)
         await cluster.stop_replicas(0)
         await cluster.request("a", "POST", DIRECTIVES_PATH, b"later")
+        for replica in cluster.replicas.values() if is_release_0_4 else ():
+            await commit_database(replica.member.gateway)
         await stop_cluster(cluster)
         for index in range(3) if is_release_0_4 else ():
             remove_bank_records(cluster.get_data_directory(index))
         await restore_cluster(cluster, 100)
         assert await read_directives(cluster, 0) == b"later"
+
+
+@pytest.mark.xfail(
+    reason="The directives of release 0.4 are read from etcd's database without its raft log",
+    raises=AssertionError,
+    strict=True,
+)
+async def test_restore_reads_the_directives_that_only_the_raft_log_of_release_0_4_has(tmp_path):
+    async with run_cluster(tmp_path, {"a": 1}) as cluster:
+        database_path = cluster.get_data_directory(0) / DATABASE_PATH
+        await commit_database(cluster.replicas[0].member.gateway)
+        last_commit = database_path.read_bytes()
+        await cluster.request("a", "POST", DIRECTIVES_PATH, b"erasures")
+        await stop_cluster(cluster)
+        database_path.write_bytes(last_commit)  # As after a kill before etcd's periodic commit.
+        remove_bank_records(cluster.get_data_directory(0))
+        await restore_cluster(cluster, 100)
+        assert await read_directives(cluster, 0) == b"erasures"
 
 
 async def test_restore_reads_the_directives_that_a_checkpoint_of_release_0_4_lacks(tmp_path):
