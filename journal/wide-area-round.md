@@ -69,7 +69,22 @@ The bank's long poll pauses meanwhile, because a second connection would cost ea
 
 Eight simulated banks, three of them faulty, were run with the comparison moved before the training. With the part already there, all three were flagged in the same rounds as before,
 and as much evidence counted. With every part arriving just after the comparison, all evidence of matching and counts was exactly one round late. Two banks were flagged in the same round, by
-their own rows. The third, whose fault began while matching was starting, was flagged three rounds later instead of one.
+their own rows. The third, whose fault began while matching was starting, was flagged three rounds later instead of one. On a second dataset with three banks that drop rows, one was flagged a round later, and two in the same round.
+
+## Beside release 0.4
+
+Three alternating runs on 32 otherwise idle cores, in seconds. A host that took CPU time away disturbed the third run of both.
+
+| Round | 0.4 | 0.5 |
+|---|---|---|
+| 400 banks in three sites, BBR | 3.27, 2.96, 3.10 | 2.13, 2.15, 2.23 |
+| The next round of those runs, while the larger benchmark was starting beside it | 3.84, 4.17, 3.62 | 3.16, 3.64, 3.57 |
+| 10,000 banks on loopback | 5.78, 5.22, 9.01 | 5.41, 5.17, 8.01 |
+| Its replicas' CPU time per round | 84, 80, 102 | 88, 83, 117 |
+
+The first two rows have no mailbox traffic, so they omit the gain from the comparison. In the third, the mailbox traffic of 0.5 precedes the round's start. With that traffic inside the round,
+one run of 1,500 banks on five cores took 4.17 s against 3.75 s, and 2.62 s against 2.64 s without any. One of 3,000 banks, which overloaded those cores, took 12.0 s against 6.9 s,
+before the mailbox was spread over the replicas. Flower and 10,000 banks across sites were not run again.
 
 ## Slow links
 
