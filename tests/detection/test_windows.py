@@ -270,19 +270,15 @@ def test_export_that_corrects_a_fault_of_the_counts_closes_its_incident(
     assert export_window(0, correction) == [[4]] * 2
 
 
-@pytest.mark.parametrize(
-    ("volume", "lost_rows", "expected"), [(-0.15, 0, []), (-0.15, 0.15, [4]), (-0.35, 0, [4])]
-)
-def test_fall_in_only_the_new_rows_must_exceed_a_holiday(volume, lost_rows, expected):
+def test_truncated_export_is_a_drop_although_its_shared_rows_are_intact():
     consortium, common = Consortium(), {"lost_rows": 0, "late_rows": 0}
     consortium.run_snapshots(3, common=common)
-    consortium.run_snapshots(1, {4: {"relative_volume": volume, "lost_rows": lost_rows}}, common)
-    assert list_flagged(consortium.run_round()) == expected
-    assert consortium.run_snapshots(4, {4: {"relative_volume": volume}}, common) == [expected] * 4
-    assert consortium.run_snapshots(4, common=common) == [[]] * 4
+    consortium.run_snapshots(1, {4: {"relative_volume": -0.18}}, common)
+    assert list_flagged(contributors := consortium.run_round()) == [4]
+    assert contributors[4].diagnosis.kind == "drop"
 
 
-@pytest.mark.xfail(reason="without `lost_rows`, a holiday equals a random drop", strict=True)
+@pytest.mark.xfail(reason="a local holiday has the signature of a random drop", strict=True)
 def test_holiday_at_a_few_banks_is_not_flagged(consortium):
     holiday = {index: {"relative_volume": -0.15} for index in range(4)}
     assert consortium.run_snapshots(4, holiday) + consortium.run_snapshots(1) == [[]] * 5

@@ -89,8 +89,6 @@ class Parameters(msgspec.Struct, frozen=True, kw_only=True):
     window_margins: WindowMargins = WindowMargins()
     window_release_level: float = 0.7
     """A window below this level ends an alarm, and enters the bank's history."""
-    holiday_size: float = 0.2
-    """The fall of a window's log volume that one bank's holiday explains: one of 5 working days."""
     stream_window_level: float = 1.5
     """The level that raises a window's alarm, unless the bank is known to export full windows."""
     main_fault_share: float = 0.75

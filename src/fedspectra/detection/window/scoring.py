@@ -67,13 +67,9 @@ def compute_terms(
     changes = replace_absent(reference.compute_residuals(windows)["history"])
     errors, ones = estimate.standard_error, np.ones_like(estimate.size)
     reference_errors = errors * ~_IS_HISTORY / np.sqrt(np.maximum(reference.bank_counts, 8))
-    # A holiday lowers only the new rows. So does a drop in an incremental load, if it is larger.
-    has_intact_overlap = windows.values[NAMES.index("lost_rows")] < estimate.size / 2
-    has_no_drop = np.array([record.previous_kind != "drop" for record in windows.records])
-    holiday_sizes = PARAMETERS.holiday_size * (_IS_VOLUME & has_intact_overlap & has_no_drop)
     return {
         "floor": ones,
-        "routine_size": ones * ~_IS_HISTORY * _ROUTINE_SIZES + holiday_sizes,
+        "routine_size": ones * ~_IS_HISTORY * _ROUTINE_SIZES,
         "error": errors,
         "consortium_error": errors * (~_IS_HISTORY & (KINDS != "duplicate")),
         "few_banks": reference_errors,

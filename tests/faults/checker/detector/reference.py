@@ -90,15 +90,9 @@ class Reference:
             )
             is_skewed = "skewed" in test.marks and not is_history
             has_new_pairs = "difference" in test.marks and test.kind == "phantom"
-            is_holiday = ("relative_volume" in test.loadings) * np.array(
-                [
-                    w.previous_kind != "drop" and w.latest.get("lost_rows", math.inf) < each / 2
-                    for w, each in zip(windows, size, strict=True)
-                ]
-            )
             terms = {
                 "floor": 1,
-                "routine_size": test.routine_size * (not is_history) + 0.2 * is_holiday,
+                "routine_size": test.routine_size * (not is_history),
                 "error": error,
                 "consortium_error": error * (test.kind != "duplicate" and not is_history),
                 "few_banks": error / math.sqrt(max(n, 8)) * (not is_history),
