@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from fedspectra.coordinator.audit import read_audit_log
 from fedspectra.coordinator.enrollment import describe_change, find_revoked_keys
+from fedspectra.coordinator.kit_revocations import read_revocations
 from fedspectra.coordinator.restore.operator_changes import merge_operator_states
 from fedspectra.coordinator.revocations import _list_lost_revocations
 from fedspectra.operator.client import OperatorClient
@@ -66,6 +67,18 @@ def test_replica_that_was_no_input_revokes_the_key_of_an_earlier_readmission(tmp
     records = _list_lost_revocations(config, saved.audit_log, restored.audit_log)
     assert find_revoked_keys(records).keys() == {OLD_KEY, NEW_KEY}
     assert not _list_lost_revocations(config, saved.audit_log, (*restored.audit_log, *records))
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="the record of an empty revocation file has the time of the restore",
+)
+def test_revocation_from_an_empty_file_keeps_the_readmission_of_another_branch(tmp_path):
+    (tmp_path / f"{OLD_KEY}.a").touch()
+    restored = merge_operator_states([create_state({})], read_revocations(tmp_path, "r"))
+    merged = merge_operator_states([restored, create_state({2: REVOKE, 3: READMIT})])
+    assert not merged.enrollments["a"].revoked
 
 
 def test_new_account_count_keeps_the_codes_of_another_branch():
