@@ -8,6 +8,7 @@ import polars as pl
 from typer.testing import CliRunner
 
 from fedspectra.cli.main import app
+from fedspectra.transport.failover import order_replicas
 from tests.faults import real_banks
 from tests.faults.client_network import CURRENT_CLIENT
 from tests.faults.cluster import run_cluster
@@ -76,7 +77,7 @@ async def test_drop_is_flagged_and_listed_until_it_is_corrected(tmp_path):
         async with real_banks.run_clients(cluster, create_clients()) as tasks:
             await wait_for_list(tasks, expected)
             assert await list_disagreements(tmp_path, "banka") == set()
-            await cluster.replicas[-1].kill()  # It has a part of the mailbox.
+            await order_replicas(cluster.replicas, "bank-2")[0].kill()  # It has the list.
             await wait_for_list(tasks, expected)
             await cluster.recover_replicas()
         async with real_banks.run_clients(cluster, create_clients()) as tasks:
