@@ -1,5 +1,7 @@
 """A small consortium whose banks match instant payments in lockstep."""
 
+from types import SimpleNamespace
+
 import numpy as np
 import polars as pl
 
@@ -64,6 +66,7 @@ class Consortium:
             accounts = pl.Series(index * 10**6 + np.arange(5000))
             self.series[bank_id] = SnapshotSeries(accounts, rows, stops.tolist())
         self.states = {bank_id: BankState() for bank_id in bank_ids}
+        self.reported_snapshots = dict.fromkeys(bank_ids, 0)
         self.scored_steps = {bank_id: [] for bank_id in bank_ids}
         self.traffic = []
         """The step, the sender and the item of everything that was posted."""
@@ -80,13 +83,20 @@ class Consortium:
                 return change_items(step, items)
 
             graphs = {name: each.get_snapshot(step) for name, each in self.series.items()}
-            results = self.network.run_round(step, graphs, self.states, record_items)
+            entries = {name: self._create_entry(name) for name in self.states}
+            results = self.network.run_round(step, graphs, entries, record_items)
             for bank_id, evidence in results.items():
+                self.reported_snapshots[bank_id] = graphs[bank_id].snapshot
                 if evidence:
                     add_evidence(self.states[bank_id], evidence, RoundContext(step))
                     self.scored_steps[bank_id].append(step)
         self.step = last_step + 1
         return self
+
+    def _create_entry(self, bank_id):
+        """Return the fields of a `Contributor` that a session reads."""
+        state, snapshot = self.states[bank_id], self.reported_snapshots[bank_id]
+        return SimpleNamespace(cursors=state.cursors, incidents=state.incidents, snapshot=snapshot)
 
     def get_incidents(self):
         return {name: state.incidents for name, state in self.states.items() if state.incidents}

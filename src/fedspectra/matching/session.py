@@ -36,6 +36,8 @@ from fedspectra.protocol.manifest import Contributor
 
 _STATISTIC_NAMES = {OWN: UNMATCHED_ROWS, PEER: UNRECORDED_ROWS}
 _MAX_CLOCK_REGRESSION_SLOTS = 2
+_MAX_RESTART_SLOTS = 2
+"""After a longer downtime, the arrival slot of the latest part is unknown."""
 _DEBIT_BIT = 4
 _MAX_EXCLUDED_SLOTS = 4 * SLOTS_PER_DAY
 
@@ -77,6 +79,8 @@ class MatchingSession:
         earlier_parts, self._parts = self._parts, graph.transfer_parts
         start = find_appended_start(earlier_parts, self._parts)
         key_kinds = list_key_kinds(graph)
+        if key_kinds and entry and not earlier_parts:
+            start = _find_append_during_restart(graph, entry, slot)
         conditions = key_kinds, [each.opened_version for each in incidents if each.is_accepted][-1:]
         # An error below leaves no exchange, so that the next round starts from the history.
         exchange, self._exchange = self._exchange, None
@@ -94,7 +98,8 @@ class MatchingSession:
             faults = _list_open_faults(incidents, _get_cursor(entry))
             exchange = Exchange(self._directory, graph, slot, faults, self._parameters, conditions)
         self._slot = slot = max(self._slot, slot)
-        row_kinds = self._clock.add_rows(graph, start, slot, start < earlier_parts[-1].stop)
+        has_expiries = bool(earlier_parts) and start < earlier_parts[-1].stop
+        row_kinds = self._clock.add_rows(graph, start, slot, has_expiries)
         known = self._describe_incidents(incidents)
         results = exchange.exchange_rows(
             graph, start, row_kinds, slot, envelopes, known, deferred_names
@@ -175,6 +180,26 @@ class MatchingSession:
             scores=scores,
         )
         return Evidence(previous_token=cursor.token if cursor else None, intervals=(interval,))
+
+
+def _find_append_during_restart(graph: Graph, entry: Contributor, slot: int) -> int | None:
+    """Return the first row of the last part of `graph`, if that has arrived since `entry`.
+
+    An exchange dates the end of the history at its first `slot`, and the pairs' lags follow from
+    that. So the previous session's last verdict must be recent, and must precede the part's rows.
+    """
+    cursor = _get_cursor(entry)
+    if cursor is None or cursor.time is None:
+        return None
+    cursor_slot = int(cursor.token.split("-")[0])
+    if abs(slot - cursor_slot) > _MAX_RESTART_SLOTS or not 0 < entry.snapshot < graph.snapshot:
+        return None
+    start = max((each.start for each in graph.transfer_parts if each.stop > each.start), default=0)
+    if not start:
+        return None
+    clock = DataClock(cursor.time, cursor_slot)
+    clock.add_rows(graph, start, slot, has_expiries=False)
+    return start if clock.time > cursor.time else None
 
 
 def _create_token(slot: int, faults: dict[int, Fault | None], cursor: Cursor | None) -> str | None:
