@@ -81,10 +81,13 @@ async def run_linked_cluster(directory, banks, parameters=INITIAL_PARAMETERS):
     """Yield three healthy replicas, each behind its item of `cluster.links`."""
     cluster = Cluster(directory, banks, 3, {"wait_for_all_clients": True}, parameters)
     cluster.links, configs = [Link() for _ in range(3)], []
+    # The outbound relays listen on the replicas' host, so all these ports must be distinct.
+    used_ports = {port for each in cluster.addresses for port in (each.port, each.peer_port)}
+    free_ports = {each.port for each in allocate_local_addresses(12)} - used_ports
     async with contextlib.AsyncExitStack() as stack:
         for index, link in enumerate(cluster.links):
             stack.push_async_callback(link.aclose)
-            configs.append(await _move_behind_link(cluster.load_config(index), link))
+            configs.append(await _move_behind_link(cluster.load_config(index), link, free_ports))
         cluster.load_config = configs.__getitem__
         stack.push_async_callback(cluster.close)
         await cluster.start_replicas(0, 1, 2)
@@ -94,11 +97,11 @@ async def run_linked_cluster(directory, banks, parameters=INITIAL_PARAMETERS):
         yield cluster
 
 
-async def _move_behind_link(config, link):
-    public, (local, *exits) = config.address, allocate_local_addresses(3)
+async def _move_behind_link(config, link, free_ports):
+    public, (local,) = config.address, allocate_local_addresses(1)
     await link.relay(public.peer_endpoint, local.peer_endpoint)
     await link.relay((public.host, public.peer_port), (local.host, local.peer_port))
-    ports = {peer.name: each.port for peer, each in zip(config.peers, exits, strict=True)}
+    ports = {peer.name: free_ports.pop() for peer in config.peers}
     for peer in config.peers:
         await link.relay((peer.host, ports[peer.name]), peer.peer_endpoint, is_outbound=True)
     return dataclasses.replace(
