@@ -43,10 +43,13 @@ class RecordingParticipant(Participant):
         """
         content, is_active = _create_envelope(self.client_id), bool(recipients)
         items = [Item(format_client_id(each), content) for each in recipients]
-        for batch in ([], items) if items else ([],):
+        batches = [items, []] if items else [[]]
+        while batches:
             with contextlib.suppress(UnavailableError):
-                request = MailboxRequest(cursor=self._cursor, items=batch, reads="prompt")
+                request = MailboxRequest(cursor=self._cursor, items=batches.pop(), reads="prompt")
                 reply = await self.post_to_mailbox(request)
+                if reply.has_more and not batches:
+                    batches.append([])
                 assert all(each.content == _create_envelope(each.bank) for each in reply.items)
                 self._cursor, is_active = reply.cursor, is_active or reply.items or reply.members
         return bool(is_active)

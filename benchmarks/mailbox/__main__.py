@@ -19,6 +19,7 @@ from benchmarks.consortium.measurement import find_start
 from benchmarks.consortium.reports import extend_reports, load_reports
 from benchmarks.consortium.trace import Trace
 from benchmarks.mailbox.banks import SETTINGS_FILE, START_VERSION
+from benchmarks.reconciliation.traffic import ITEM_BYTES
 from benchmarks.wide_area import __main__ as wide_area
 
 
@@ -48,6 +49,7 @@ def main() -> None:
     parser = wide_area.create_parser()
     parser.description = __doc__
     parser.add_argument("--gigabytes", type=float, default=2.4, help="of all histories")
+    parser.add_argument("--item-bytes", type=int, default=ITEM_BYTES, help="per pair and round")
     parser.set_defaults(interval=30.0, rounds=4)
     options = parser.parse_args()
     if options.quick:
@@ -58,7 +60,8 @@ def main() -> None:
     reports = extend_reports(load_reports(options.reports), last_version + 3)
     with contextlib.ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=MEMORY_DIRECTORY)))
-        settings = {"history_bytes": options.gigabytes * 1e9 / options.banks**2}
+        history_bytes = options.gigabytes * 1e9 / options.banks**2
+        settings = {"history_bytes": history_bytes, "item_bytes": options.item_bytes}
         (directory / SETTINGS_FILE).write_text(json.dumps(settings))
         started = wide_area.start_processes(
             stack, options, directory, reports, f"{__package__}.banks"

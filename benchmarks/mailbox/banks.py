@@ -14,7 +14,6 @@ import uvloop
 from benchmarks.consortium import client_process
 from benchmarks.consortium.trace import TraceWriter
 from benchmarks.consortium.workload import Workload, format_client_id
-from benchmarks.reconciliation.traffic import ITEM_BYTES
 from fedspectra.client.counterparties import CounterpartyWorker
 from fedspectra.protocol.mailbox import BulkItem, Item, MailboxReply
 from fedspectra.protocol.update import ModelVersion, Update
@@ -41,7 +40,8 @@ class SyntheticBank(client_process.RecordingParticipant):
     def __init__(self, directory: Path, index: int, trace: TraceWriter) -> None:
         super().__init__(directory, index, trace)
         self._bank_count = Workload.read(directory).client_count
-        self._history_bytes = json.loads((directory / SETTINGS_FILE).read_text())["history_bytes"]
+        settings = json.loads((directory / SETTINGS_FILE).read_text())
+        self._history_bytes, self._item_bytes = settings["history_bytes"], settings["item_bytes"]
         self._senders: dict[tuple[str, int], set[str]] = {}
         config = SimpleNamespace(
             kit_directory=directory / "banks" / self.client_id,
@@ -77,7 +77,7 @@ class SyntheticBank(client_process.RecordingParticipant):
         self, pinned: Round, replies: list[MailboxReply], is_final: bool, waiting: Container[str]
     ) -> list[Item]:
         for item in (item for reply in replies for item in reply.items):
-            key = "live" if len(item.content) == ITEM_BYTES else "histories", item.content[0]
+            key = "live" if len(item.content) == self._item_bytes else "histories", item.content[0]
             if item.bank not in (senders := self._senders.setdefault(key, set())):
                 senders.add(item.bank)
                 if len(senders) == self._bank_count - 1:
@@ -90,7 +90,7 @@ class SyntheticBank(client_process.RecordingParticipant):
                 size = self._history_bytes * _get_weight(index) * _get_weight(self._index)
                 items.append(BulkItem(name, _create_content(version, 256 * round(size / 256 + 1))))
             else:
-                items.append(Item(name, _create_content(version, ITEM_BYTES)))
+                items.append(Item(name, _create_content(version, self._item_bytes)))
         return items
 
 

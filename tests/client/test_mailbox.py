@@ -137,3 +137,62 @@ async def test_bulk_lane_waits_for_a_round_and_the_prompt_lane_does_not(tmp_path
         for load in loads:
             del load.is_busy
         assert await receive_items(clients[recipient], 1) == [Item(sender, 2 * HISTORY)]
+
+
+@contextlib.asynccontextmanager
+async def fill_windows(windows):
+    """Leave no room in `windows` during the block."""
+    transfers = [(window, name) for window in windows for name in ("first", "second")]
+    for window, name in transfers:
+        await window.start_transfer(name, 1 << 40, timeout=3600)
+    yield
+    for window, name in transfers:
+        window.finish_transfer(name)
+
+
+@pytest.mark.parametrize("is_background", [False, True])
+async def test_only_large_prompt_posts_and_replies_wait_for_the_link(
+    tmp_path, monkeypatch, is_background
+):
+    async with run_clients(tmp_path, monkeypatch) as (cluster, clients):
+        replicas, (sender, recipient, other) = cluster.replicas.values(), NAMES[:3]
+        uploads = [each.load.prompt_uploads for each in replicas]
+        downloads = [each.load.prompt_downloads for each in replicas]
+        for window in (*uploads, *downloads):  # A probe must not end an unconfirmed transfer.
+            monkeypatch.setattr(window, "observe_link", lambda *_, **__: None)
+
+        def start_exchange(name, *items):
+            return asyncio.create_task(clients[name].exchange_items([*items], None, is_background))
+
+        async with fill_windows(downloads):
+            async with fill_windows(uploads):
+                post = start_exchange(sender, Item(recipient, HISTORY))
+                await wait_until(lambda: post.done() or any(each.waiters for each in uploads))
+                assert not any(each.mailbox_router.mailbox.byte_count for each in replicas)
+                await start_exchange(other, Item(other, b"small"))
+                assert await receive_items(clients[other], 1) == [Item(other, b"small")]
+            await post
+            read = start_exchange(recipient)
+            await wait_until(lambda: read.done() or any(each.waiters for each in downloads))
+            assert not clients[recipient].take_replies()[-1].items
+        await read
+        assert not any(each.active_bytes for each in (*uploads, *downloads))
+        assert await receive_items(clients[recipient], 1) == [Item(sender, HISTORY)]
+
+
+async def test_large_prompt_post_is_repeated_only_after_another_admission(tmp_path, monkeypatch):
+    async with run_clients(tmp_path, monkeypatch) as (_, clients):
+        requests, send_request = [], ConnectionPool.send_request
+
+        async def fail_first_post(pool, method, path, *arguments, **options):
+            if path.startswith(MAILBOX_PATH):
+                requests.append((method, pool.port))
+                if [each[0] for each in requests] in (["POST"], ["GET", "POST"]):
+                    raise TimeoutError("injected timeout")
+            return await send_request(pool, method, path, *arguments, **options)
+
+        monkeypatch.setattr(ConnectionPool, "send_request", fail_first_post)
+        await clients[NAMES[0]].exchange_items([Item(NAMES[1], HISTORY)])
+        post_indices = [index for index, each in enumerate(requests) if each[0] == "POST"]
+        assert len(post_indices) >= 2
+        assert all(requests[index - 1] == ("GET", requests[index][1]) for index in post_indices)

@@ -19,7 +19,13 @@ from fedspectra.protocol.base import ClientId, compute_digest
 from fedspectra.protocol.errors import ProtocolError, StorageError, unwrap_exception_group
 from fedspectra.protocol.kit import ReplicaAddress
 from fedspectra.protocol.limits import INACTIVITY_TIMEOUT
-from fedspectra.protocol.mailbox import MAILBOX_PATH, MailboxReply, MailboxRequest
+from fedspectra.protocol.mailbox import (
+    MAILBOX_ADMISSION_PATH,
+    MAILBOX_PATH,
+    MIN_ADMISSION_BYTES,
+    MailboxReply,
+    MailboxRequest,
+)
 from fedspectra.protocol.tensors import NETWORK_PREFIX, Tensors, decode_tensors, get_encoded_length
 from fedspectra.protocol.update import ModelVersion, Update
 from fedspectra.protocol.wire import (
@@ -106,16 +112,18 @@ class Participant:
 
     async def post_to_mailbox(self, request: MailboxRequest) -> MailboxReply:
         """Return the mailbox's reply to `request`, or raise `UnavailableError` after a minute."""
-        body = msgspec.msgpack.encode(request)
-        response = await self._transport.request("POST", MAILBOX_PATH, body, _FETCH_TIMEOUT)
+        body, upload = _encode_mailbox_request(request)
+        response = await self._transport.request(
+            "POST", MAILBOX_PATH, body, _FETCH_TIMEOUT, upload=upload
+        )
         return msgspec.msgpack.decode(response.body, type=MailboxReply)
 
     async def post_in_background(
         self, replica: ReplicaAddress | None, request: MailboxRequest
     ) -> MailboxReply:
         """Return the reply of `replica` to `request`. See `Transport.post_in_background`."""
-        body = msgspec.msgpack.encode(request)
-        content = await self._transport.post_in_background(replica, MAILBOX_PATH, body)
+        body, upload = _encode_mailbox_request(request)
+        content = await self._transport.post_in_background(replica, MAILBOX_PATH, body, upload)
         return msgspec.msgpack.decode(content, type=MailboxReply)
 
     def list_replicas(self, bank: ClientId) -> list[ReplicaAddress]:
@@ -360,3 +368,11 @@ def _has_untrained_delta(body: bytes) -> bool:
         return _is_untrained(decode_tensors(body[: get_encoded_length(body)]))
     except ProtocolError:  # The coordinator refuses this body, and `_resume` discards it.
         return False
+
+
+def _encode_mailbox_request(request: MailboxRequest) -> tuple[bytes, Upload | None]:
+    """Return the body of `request`, and its admission if it is a large one in the prompt lane."""
+    body = msgspec.msgpack.encode(request)
+    if request.reads != "prompt" or len(body) < MIN_ADMISSION_BYTES:
+        return body, None
+    return body, Upload(None, f"{MAILBOX_ADMISSION_PATH}?bytes={len(body)}", needs_admission=True)

@@ -9,6 +9,11 @@ from msgspec import Meta
 from fedspectra.protocol.base import ClientId, Message
 
 MAILBOX_PATH = "/v1/mailbox"
+MAILBOX_ADMISSION_PATH = f"{MAILBOX_PATH}/admission"
+"""A GET with `?bytes=N` returns 204 when a request of N bytes may follow in the prompt lane."""
+MIN_ADMISSION_BYTES = 8 << 10
+"""A smaller request or reply in the prompt lane needs no admission. Those of 160 banks together
+take at most 0.2 s at 50 Mbit/s."""
 MAX_BATCH_BYTES = 4 << 20
 """A request takes no further item once it has this many bytes."""
 PROMPT_BATCH_BYTES = 256 << 10
@@ -82,7 +87,7 @@ class MailboxReply(Message, frozen=True, kw_only=True, omit_defaults=True):
     member_chunks: list[bytes] = []
     """Earlier `members`, each chunk as MessagePack under Zstandard."""
     has_more: bool = False
-    """Whether the bank should ask again at once. That also ends the transfer of bulk items."""
+    """Whether the bank should ask again at once. That also ends an admitted transfer."""
     note: bytes | None = None
     refused: list[ClientId] = []
     """The recipients whose items were not taken, and must be posted again later."""

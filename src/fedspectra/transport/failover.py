@@ -60,13 +60,14 @@ def order_replicas(replicas: Sequence[ReplicaAddress], name: str) -> list[Replic
 
 
 class Upload(NamedTuple):
-    """Marks a request whose body is an update, which is logged and is not sent again needlessly.
+    """Marks a request whose body waits for admission, and is not sent again needlessly.
 
     A GET of `admission_path` precedes each retry, and also the first attempt if `needs_admission`.
     The replica answers 204 when the body may follow, or else with the reply to the request.
     """
 
-    digest: Digest
+    digest: Digest | None
+    """That of an update, whose every attempt is logged."""
     admission_path: str
     needs_admission: bool
 
@@ -160,11 +161,11 @@ class Transport:
             if sequence := self.configuration.current.sequence:
                 all_headers[CONFIGURATION_HEADER] = str(sequence)
             await self._wait_for_confirmation()
-            if upload:
-                if upload.needs_admission or failures:
-                    response = await send_request("GET", upload.admission_path, [], all_headers)
-                    if response.status != 204:
-                        return response
+            if upload and (upload.needs_admission or failures):
+                response = await send_request("GET", upload.admission_path, [], all_headers)
+                if response.status != 204:
+                    return response
+            if upload and upload.digest:
                 logger.info(
                     "%s: uploading %d bytes with SHA-256 %s to %s",
                     *(self.kit.name, len(body), upload.digest, pool.url + path),
@@ -194,7 +195,7 @@ class Transport:
         return response
 
     async def post_in_background(
-        self, replica: ReplicaAddress | None, path: str, body: bytes
+        self, replica: ReplicaAddress | None, path: str, body: bytes, upload: Upload | None = None
     ) -> bytes:
         """Return the reply of `replica`, or raise `UnavailableError` or `OSError` without a retry.
 
@@ -207,9 +208,12 @@ class Transport:
             pool = ConnectionPool(*arguments, _BACKGROUND_CONNECTION_COUNT, ResumingConnector)
             self._pools_by_url[key] = pool
         headers = {TIMEOUT_HEADER: f"{MAX_INACTIVITY_TIMEOUT:g}"}
-        response = await pool.send_request(
-            "POST", path, [body], headers, inactivity_timeout=MAX_INACTIVITY_TIMEOUT
-        )
+        send_request = partial(pool.send_request, inactivity_timeout=MAX_INACTIVITY_TIMEOUT)
+        if upload:
+            response = await send_request("GET", upload.admission_path, [], headers)
+            if response.status != 204:
+                raise UnavailableError(_describe_failure(response))
+        response = await send_request("POST", path, [body], headers)
         if response.status != 200:
             raise UnavailableError(_describe_failure(response))
         return response.body

@@ -16,7 +16,7 @@ MAILBOX_PATH = "/v1/mailbox"
 REQUEST_WITHOUT_DATA = re.compile(
     r"/(readyz|healthz|v1/(status|members|disagreements|download-confirmation|configuration)|v1/(directives|certificate)"
     r"|v1/versions/(\d+|latest|next)/[a-z]+(\?(round|after)=\d+(&timeout_ms=\d+)?|\?entry=none)?"
-    r"|v1/updates/\d+/[0-9a-f]{64}\?bytes=\d+)"
+    r"|v1/(updates/\d+/[0-9a-f]{64}|mailbox/admission)\?bytes=\d+)"
 )
 
 Name = Annotated[str, Meta(max_length=64)]

@@ -1,4 +1,4 @@
-"""The mailbox's endpoints, and the admission of its bulk lane to the replica's link."""
+"""The mailbox's endpoints, and the admission of both lanes to the replica's link."""
 
 import logging
 from typing import TypeVar
@@ -6,7 +6,9 @@ from typing import TypeVar
 import msgspec
 
 from fedspectra.coordinator.api.context import ApiContext, RouteTable
+from fedspectra.coordinator.api.versions import get_number
 from fedspectra.coordinator.http.messages import Request, Response
+from fedspectra.coordinator.load.window import TransferWindow
 from fedspectra.coordinator.mailbox_forwarding import (
     PEER_MAILBOX_PATH,
     PEER_MEMBERS_PATH,
@@ -16,9 +18,11 @@ from fedspectra.coordinator.work import charge_tokens
 from fedspectra.protocol.errors import ProtocolError, UnavailableError
 from fedspectra.protocol.limits import ENTRIES_PER_TOKEN
 from fedspectra.protocol.mailbox import (
+    MAILBOX_ADMISSION_PATH,
     MAILBOX_PATH,
     MAX_BATCH_BYTES,
     MAX_MAILBOX_REQUEST_BYTES,
+    MIN_ADMISSION_BYTES,
     PROMPT_BATCH_BYTES,
     MailboxCursor,
     MailboxReply,
@@ -31,9 +35,20 @@ ROUTES = RouteTable()
 T = TypeVar("T")
 
 
+@ROUTES.add_route("GET", MAILBOX_ADMISSION_PATH, "bank")
+async def get_admission(context: ApiContext, request: Request) -> Response:
+    """Return 204 once the link has room for the bank's next request in the prompt lane."""
+    byte_count = min(max(get_number(request, "bytes"), 0), PROMPT_BATCH_BYTES)
+    await context.replica.load.prompt_uploads.start_transfer(request.identity.name, byte_count)
+    return Response(status=204)
+
+
 @ROUTES.add_route("POST", MAILBOX_PATH, "bank")
 async def post_items(context: ApiContext, request: Request) -> Response:
-    """A bank's next request in the bulk lane ends its transfer there, and so admits another."""
+    """A bank's next request in a lane ends its transfer there, and so admits another.
+
+    An upload ends only when the hosts have its items, so its window also bounds the forwarding.
+    """
     replica, bank = context.replica, request.identity.name
     uploads, downloads = replica.load.bulk_uploads, replica.load.bulk_downloads
     request.check_length(MAX_MAILBOX_REQUEST_BYTES)
@@ -44,7 +59,12 @@ async def post_items(context: ApiContext, request: Request) -> Response:
     charge_tokens((len(message.items) + len(message.next_recipients)) / ENTRIES_PER_TOKEN)
     if reads_bulk := message.reads in ("all", "bulk"):
         downloads.finish_transfer(bank)
+    if reads_prompt := message.reads == "prompt":
+        replica.load.prompt_downloads.finish_transfer(bank)
     reply = await replica.mailbox_router.route_request(bank, message)
+    if reads_prompt:
+        replica.load.prompt_uploads.finish_transfer(bank)
+        reply = await _admit_reply(replica.load.prompt_downloads, bank, reply)
     if message.is_bulk:
         uploads.finish_transfer(bank)
     if message.next_byte_count and not {*message.next_recipients} <= {*reply.refused}:
@@ -76,6 +96,15 @@ async def list_members(context: ApiContext, request: Request) -> Response:
     cursor = _decode_message(await request.read_body(), MailboxCursor)
     result = context.replica.mailbox_router.mailbox.list_new_members(cursor)
     return Response([msgspec.msgpack.encode(result)])
+
+
+async def _admit_reply(window: TransferWindow, bank: str, reply: MailboxReply) -> MailboxReply:
+    """Wait for `window` if `reply` is large, and set `has_more`, so that `bank` confirms it."""
+    byte_count = sum(len(item.bank) + len(item.content) for item in reply.items)
+    if byte_count < MIN_ADMISSION_BYTES:
+        return reply
+    await window.start_transfer(bank, byte_count)
+    return msgspec.structs.replace(reply, has_more=True)
 
 
 def _decode_message(body: bytes, message_type: type[T]) -> T:

@@ -38,6 +38,9 @@ class LoadMonitor:
         self.downloads = TransferWindow(is_bank_traffic=True)
         self.copies = TransferWindow()
         """The segments that this replica sends to its peers."""
+        self.prompt_uploads = TransferWindow(is_bank_traffic=True)
+        self.prompt_downloads = TransferWindow(is_bank_traffic=True)
+        """The mailbox's prompt lane. Its bursts queue no update, and are no sign of slowness."""
         self.bulk_uploads = BackgroundWindow(self._is_link_needed)
         self.bulk_downloads = BackgroundWindow(self._is_link_needed)
         """The mailbox's bulk lane."""
@@ -163,12 +166,18 @@ class LoadMonitor:
         return name not in self.links or self.links[name].is_silent(grace_period)
 
     def _is_idle(self) -> bool:
-        is_bulk_idle = not (self.bulk_uploads.active_bytes or self.bulk_downloads.active_bytes)
-        return is_bulk_idle and not self.is_transferring()
+        windows = self.prompt_uploads, self.prompt_downloads, self.bulk_uploads, self.bulk_downloads
+        return not any(window.active_bytes for window in windows) and not self.is_transferring()
 
     def _is_link_needed(self) -> bool:
         """Return whether a round's transfers wait, here or on a limited link of any replica."""
-        windows = self.uploads, self.downloads, self.copies
+        windows = (
+            self.uploads,
+            self.downloads,
+            self.copies,
+            self.prompt_uploads,
+            self.prompt_downloads,
+        )
         return any(window.waiters for window in windows) or self.is_busy()
 
     def _sample_event_loop(self) -> None:
@@ -191,14 +200,22 @@ class LoadMonitor:
         proven_bytes = self.capacity.get_proven_bytes(time.monotonic())
         for link in filter(None, map(self.links.get, copy_targets)):
             self.copies.observe_link(link.estimate_state("outbound"), is_limited, proven_bytes)
+        states: dict[Direction, LinkState] = {}
         for direction, window in windows.items():
             state = min((each.estimate_state(direction) for each in links), default=LinkState.CLEAR)
+            states[direction] = state
             window.observe_link(state, is_limited, proven_bytes)
             bulk_window = self.bulk_uploads if direction == "inbound" else self.bulk_downloads
             bulk_window.observe_state(state)
             # Probes in progress are also late if the peers' event loops are.
             is_measured = any(each.get_measured_state(direction) for each in links)
             is_congested |= is_measured and state is LinkState.CONGESTED
+        for window, state in (
+            (self.prompt_uploads, max(states.values())),  # Their items are forwarded.
+            (self.prompt_downloads, states["outbound"]),
+        ):
+            window.scale, window.is_adaptive = self.downloads.scale, self.downloads.is_adaptive
+            window.observe_link(state, is_limited=True)  # No recent transfer has measured the link.
         if is_congested:
             self.capacity.discard_uploads()
         self.saturation.observe_link(
