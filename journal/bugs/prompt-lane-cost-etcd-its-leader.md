@@ -33,6 +33,8 @@ The cause of the 80 s is unknown.
 
 - The unchanged benchmark posts at the same time as the updates, as banks do whose rounds are under 18 s apart. With these items at 50 Mbit/s and an MTU of 60,000, at which the
   queue holds five packets, etcd lost its leader once in a run of the new code, and one replica logged a loss in a run of the old. The cause was not found.
+  With an MTU of 9,000, a run of the new code had no election. In one round of each of the two new runs, 153 and 189 banks did not record all items; the old run had no such round.
+  Their second read probably preceded posts that waited for admission.
 - Banks of release 0.4 cannot ask for admission, so their prompt items pass as before.
 - A bank that reads at another replica than its host has its reply admitted only at the former.
 
