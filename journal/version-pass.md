@@ -78,6 +78,22 @@ Reasoned, and not built:
 - My first copy of the partner records used masked loads and 32 prefetches in flight. It took 25 ns per record, against 6 to 8 with whole loads and 96.
 - A list of the single nonzero columns made the encoder 60% slower with AVX2. Ranges of columns keep the inner loop as it was.
 
+## Result
+
+Three alternating runs of release 0.4 and of 57bfa6c4 on an idle Zen 3 machine, with [the manual's commands](../docs/bank-performance.md#a-new-version). **The aim of 10 s is narrowly missed.**
+
+| Seconds | 0.4 | Now |
+|---|---|---|
+| The client's pass at 10M, 8 cores | 12.9, 16.9, 17.1 | 14.2, 10.6, 10.2 |
+| A part: median of five | 0.62, 0.61, 0.73 | 0.78, 0.52, 0.65 |
+| The slowest part | 0.76, 0.77, 1.0 | 0.93, 0.59, 2.3 |
+| Peak anonymous GiB | 6.5, 5.7, 5.7 | 6.2, 6.6, 6.5 |
+| The gate at 1M, one core | 5.2, 7.2, 5.2 | 1.5, 1.7, 1.5 |
+| The pass at 1M | 5.7, 7.1, 5.1 | 3.7, 4.0, 3.8 |
+
+In five of the six passes at 10M, the next version's epoch ran beside the pass, for 2 to 5 s. I did not trace the slow first run, or the part of 2.3 s.
+At 40M the two releases were not alternated. One run in 32 GiB, where no account is kept, took 68 s, against 78 s for 0.4 without a limit. **The aim of 40 s is missed there.**
+
 ## What stands in the way
 
 The kernels now take 2.0 microseconds per account at 1M, and 2.9 at 10M. No function exceeds a sixth of that. At 1M, random reads are 26%, the layers 17%,
