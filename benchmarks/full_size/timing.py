@@ -149,7 +149,7 @@ class RoundTiming:
         failures = Counter(
             each.get("error", str(each["status"]))[:50]
             for each in requests
-            if each["status"] != 200
+            if each["status"] not in (200, 204)
         )
         yield (
             f"  Mailbox: {len(requests)} requests, "
