@@ -4,6 +4,7 @@ One file per design decision, with the options that lost and their numbers. An e
 later one replaced. [Targets](targets.md) has each target beside its measurement, and [`bugs/`](bugs) a note per bug.
 
 [The bug round of release 0.5](bug-round.md) lists its bugs, and [full size](full-size.md) shows where a round's time goes.
+[The limits](limits-at-400-banks.md) has the faults at 400 banks.
 
 ## Detection
 

@@ -48,9 +48,35 @@ two stalls, and the rows on detection, repair and privacy were not attempted.
 
 The fix for direct debits stays despite its two regressions, because 0.4 had 42 false alarms per 400 bank-days on such traffic. Most corrections of these finds had no second independent test.
 
+## Beside the speed work
+
+The tables above are those of c2f58632. These came after it.
+
+| Open bugs that were taken up | Class | Result |
+|---|---|---|
+| Undated labels of a downtime; the mailbox's dropped histories | Lost data | Fixed |
+| An erasure in a partial restore; an `erase` under a fast clock; a renamed Kafka key | Lost data | Each fixed in part |
+| A repeated `revoke` | Security | Fixed |
+| A rare flag that fills a feature | Wrong answer | Fixed, with one more published count, although no statistic was to be added: the healthy case and the fault were equal in all others |
+| A read-only state and `serve`; a pending acceptance | Wrong answer | Each fixed in part |
+| Full exports after a holiday, and at acquirers | Wrong answer | Failed: one fix hid truncated exports and was reverted, and the other cost recall |
+| A `move-replica` in place | Halt | Failed |
+
+| New | Class | Fixed | Open |
+|---|---|---|---|
+| In earlier code | Wrong answer | Delayed envelopes flag healthy banks; an ended session stops matching; a restart misses an append (in part) | The first rates of drops and phantoms |
+| | Halt, memory | Elections at 50 Mbit/s in the first downloads, and in the posts of counts (in part) | The stream's fit takes 1 GiB at once in every client |
+| | Promise | | A start of matching can exceed 8 MB |
+| In these changes | Wrong answer | An accepted swap opens a `drop`; the holiday's allowance | |
+| | Halt, memory | Live scores stop after a repair; large chunks under PyTorch; histories wait for a silent replica (in part) | A revocation without a time; counts between replicas that are cut apart |
+| | Minor | Status 500 from a starting replica's mailbox | |
+
+The last review, of five fixes, found nothing, but did not replay envelopes or run replicas of 0.4 beside the admission of posts. Two intermittent test failures were fixed:
+a race with etcd's periodic commit, and colliding ports of the test links.
+
 ## Gaps in the evidence
 
-- Not measured again: the round of 10,000 banks, the README's detection figures, anything at 40M accounts, and the run at full size. The live upgrade scenario is ported to 0.4 but was not run.
+- Not measured again: the README's detection figures, the ratio to Flower, 10,000 banks in three sites, and the gate's verdicts with one-byte states. The live upgrade scenario is ported to 0.4 but was not run.
 - Many new tests were not run against the unfixed source; the reproductions on real processes show those bugs. The reproductions' controls were not run again.
 - Fixed without a test in the suite: the returning primary, a lagging replica's 404, the cost of status polls, `renew-banks` and the renewed date, a revoked key as a duplicate client, the refusal of 0.3's
   `update` incident, and the timeout of the directives' exchange. The known issues mark the open bugs that have no expected failure yet.
@@ -59,6 +85,10 @@ The fix for direct debits stays despite its two regressions, because 0.4 had 42 
 
 ## Leads
 
+- Clients that share a machine without control groups each count the same spare memory. A gate of three or more hops can write to the system's temporary directory.
+- `Checkpoints` dates a part by its last row, so it may miss the correction of a file that is sorted newest first. A standby's second takeover may post its old note.
+- Since the bulk lane yields to large posts, the last histories once took 27 s, not 10, beside paused banks. A replica once declared itself slow after another's kill.
+- At 1,500 synthetic banks, one of three runs exceeded a timeout of 70 s, which was not diagnosed. Banks of 0.4 loosen the cross-bank test of binary features by one.
 - An update that was accepted before a rollback is clipped against diverged norms. A zero delta with metrics counts as trained. After one proof of loss, higher ones get 503.
 - A restore drops `is_switch_due`. Helm's Secrets lack `started`. The weighting's timeout does not grow with the banks, and etcd grows at 12,000.
 - `retention_days` applies only at a snapshot or a start. `confirm-input` does not reach a standby. A held accounts table can get reader version 4 with 0.3's category codes.
