@@ -64,7 +64,7 @@ The tables above are those of c2f58632. These came after it.
 
 | New | Class | Fixed | Open |
 |---|---|---|---|
-| In earlier code | Wrong answer | Delayed envelopes flag healthy banks; an ended session stops matching; a restart misses an append (in part) | The first rates of drops and phantoms |
+| In earlier code | Wrong answer | Delayed envelopes flag healthy banks; an ended session stops matching; a restart misses an append (in part) | A large part hides a drop or phantoms; the first rates of drops and phantoms |
 | | Halt, memory | Elections at 50 Mbit/s in the first downloads, and in the posts of counts (in part) | The stream's fit takes 1 GiB at once in every client |
 | | Promise | | A start of matching can exceed 8 MB |
 | In these changes | Wrong answer | An accepted swap opens a `drop`; the holiday's allowance | |
