@@ -9,8 +9,8 @@ Rounds were 100 s apart, and parts 300 s. One bank in twenty had a fault of its 
 | Rounds | 20 | 15 |
 | Receipts, versions, bytes and quorums | All right | All right |
 | Healthy banks flagged | None | None |
-| Missed deadlines; clients that the kernel killed | 1; 139 | None |
-| An ordinary round, to the last download | 13 to 15 s | 11 to 15 s |
+| Missed deadlines; unplanned SIGKILLs of clients, on machines without free memory | 1; 139 | None |
+| An ordinary round, to the last download | 12 to 15 s | 11 to 15 s |
 | The aggregator is killed during the uploads | 48 s, on machines without free memory | 15 s |
 | Another replica is killed during the uploads | 15 s | 15 s |
 | 30% of the clients are killed during the uploads | 34 s, with all 400 banks | 22 s, with all 400 |
