@@ -62,7 +62,11 @@ The degrees and the index of hidden rows were not timed by themselves. With them
 
 ## What stands in the way
 
-- **A repair in 32 GiB.** The scorer stops preparing versions, but keeps a table that it has begun. The 30 s around the first repair read 59 GB.
+An earlier run in 32 GiB had a pass of 68 s, parts of 1.1 s (slowest 3.9), and parts of 2.3 s (slowest 5.7) during the repair. The manual's run had no disk read to speak of until its first part, and
+15,000 major faults after that.
+
+- **The first parts in 32 GiB.** In both runs the third was the slowest, and 15 to 22 GB were read. The stream's fit runs then, beside two tables of the scorer, and is the likely cause. It was not isolated.
+- **A repair in 32 GiB.** The scorer stops preparing versions, but keeps a table that it has begun. In the earlier run, the 30 s around the first repair read 59 GB.
 - **The store.** Only `timestamp` and the features could be narrower, by 2.4 and 2.6 GB. Either would round stored values, and so change the detection of copies or the scores. Neither was built.
 - **External nodes.** Each costs 234 bytes. The generator of `benchmarks.full_size` gives a bank of 40M accounts 68M of them and 573M rows. That bank was counted, but not run.
 - **The stream's fit** holds its sample twice, in row order and in time order, with about 100 bytes of features per row. It is most of a small bank's peak. Halving the sample would change detection.
