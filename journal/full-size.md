@@ -54,8 +54,8 @@ uploads were the slowest, by about 0.15 s at the median. The last scores were th
 |---|---|---|
 | Evidence within two rounds, under 3 GB, a replica within 1 GiB | Met | A row takes 19.2 bits, against a [floor of 18.1](matching-start.md). At 50 Mbit/s the histories take 2.7 times their bound. They [yield](spread-mailbox.md) to updates and to etcd, but that share was not measured |
 | A round in 2.3 s | Met once the windows have grown, at twice the limit | The limit assumes the mean training time, and a round waits for the slowest. Then come [ordered majority writes](wide-area-round.md). CUBIC at an MTU of 1,500 takes 3.6 s without a kernel setting |
-| A pass in 10 s at 10M accounts, and 40 s at 40M | Missed: 10.2, 10.6 and 14.2 s; 68 s in one run | The [profile is flat](version-pass.md#what-stands-in-the-way), and fewer random reads need a store in node order |
-| The 40M bank in 32 GiB, with 399 counterparties | Met only with 5% of interbank rows, and slower during a repair | Each [external node](bank-memory.md#what-stands-in-the-way) costs 234 bytes. With this workload's 60%, the bank would need about 49 GiB, which was calculated and not run |
+| A pass in 10 s at 10M accounts, and 40 s at 40M | Missed: 10.2, 10.6 and 14.2 s; 66 s without a limit, and 68 and 74 s in 32 GiB | The [profile is flat](version-pass.md#what-stands-in-the-way), and fewer random reads need a store in node order |
+| The 40M bank in 32 GiB, with 399 counterparties | Met only with 5% of interbank rows, and slower in passes, in the slowest parts and during a repair | Each [external node](bank-memory.md#what-stands-in-the-way) costs 234 bytes. With this workload's 60%, the bank would need about 49 GiB, which was calculated and not run |
 
 At 10,000 banks, three alternating runs took 5.8, 5.2 and 9.0 s with 0.4, and 5.4, 5.2 and 8.0 s with 0.5, whose mailbox traffic now precedes the timed round. That was before the admission of large posts.
 The ratio to Flower was not measured again.
