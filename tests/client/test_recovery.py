@@ -3,6 +3,7 @@
 import asyncio
 import dataclasses
 import gc
+import logging
 import os
 import shutil
 import time
@@ -240,10 +241,11 @@ def test_delivery_time_is_never_in_the_future(tmp_path, files):
     assert graphs.store.find_delivery_time() == delivered_at
 
 
-async def test_client_waits_for_a_command_that_owns_the_state(files, client, run_rounds):
+async def test_client_waits_for_a_command_that_owns_the_state(files, client, run_rounds, caplog):
+    caplog.set_level(logging.INFO, bank.__name__)
     with try_lock_state(client.config.state_directory):
         task = asyncio.create_task(run_rounds(lambda run: run(files.create_version(0))))
-        await asyncio.sleep(0.3)
+        await wait_until(lambda: "Waiting for the process that uses" in caplog.text or task.done())
         assert not task.done()
     await task
     assert client.graphs.current.graph.snapshot == 1

@@ -28,14 +28,14 @@ class BankSystems:
             self.part_count += 1
 
     def read_scores(self) -> pl.DataFrame:
-        """Run the query of docs/scores.md."""
+        """Run the query of docs/scores.md, and require equal columns, as 0.4's query does."""
         while True:
             paths = {
                 path for _ in range(2) for path in self.directory.glob("local/scores/*.parquet")
             }
             with contextlib.suppress(FileNotFoundError):
                 frames = [pl.read_parquet(path.read_bytes()) for path in paths]
-                scores = pl.concat(frames, how="diagonal_relaxed")
+                scores = pl.concat(frames, how="vertical_relaxed")
                 return scores.sort("scored_at").unique("account_id", keep="last")
 
     def check_scores(self) -> Iterator[str]:

@@ -7,7 +7,7 @@ import pytest
 from fedspectra.coordinator.etcd import admission, membership
 from fedspectra.coordinator.etcd.member import EtcdMember
 from fedspectra.coordinator.etcd.member_rule import ClusterMember, plan_demotion
-from tests.support.coordinator.etcd.member import OBSERVATION_SECONDS
+from tests.support.coordinator.etcd.member import OBSERVATION_SECONDS, assert_no_election
 from tests.support.coordinator.etcd.member_cluster import MemberCluster, PausingGateway
 from tests.support.coordinator.etcd.small_quorums import create_configuration
 from tests.support.polling import TIMEOUT, wait_until
@@ -40,11 +40,6 @@ async def restart_members(cluster, *indices):
     await cluster.stop_members(*indices)
     cluster.start_members(*indices)
     await cluster.wait_until_ready()
-
-
-async def assert_no_election(cluster):
-    await asyncio.sleep(2 * OBSERVATION_SECONDS)
-    assert not any(member.has_leader for member in cluster.members.values())
 
 
 @pytest.mark.parametrize(("replica_count", "lost_indices"), [(3, [2]), (5, [3, 4])])
@@ -110,7 +105,7 @@ async def test_rollback_to_before_the_promotion_waits_for_the_promoted_member(
         cluster.roll_back_disk(1)
         monkeypatch.setattr(admission, "SILENT_REPLICA_TIMEOUT", 0)
         cluster.start_members(0, 1)
-        await assert_no_election(cluster)
+        await assert_no_election(cluster.members.values(), 2 * OBSERVATION_SECONDS)
         cluster.start_members(2)
         assert await cluster.read_key(0, "key") == b"acknowledged"
 
@@ -127,7 +122,7 @@ async def test_rollback_to_before_the_demotion_waits_for_the_other_voter(tmp_pat
         cluster.roll_back_disk(1)
         monkeypatch.setattr(admission, "SILENT_REPLICA_TIMEOUT", 0)
         cluster.start_members(1, 2)
-        await assert_no_election(cluster)
+        await assert_no_election(cluster.members.values(), 2 * OBSERVATION_SECONDS)
         cluster.start_members(0)
         assert await cluster.read_key(2, "key") == b"acknowledged"
 

@@ -12,12 +12,14 @@ from fedspectra.coordinator.etcd.operations import append_checksum
 from fedspectra.protocol.errors import ConfigurationError
 from tests.support.coordinator.etcd.member import (
     OBSERVATION_SECONDS,
+    assert_no_election,
     cluster,  # noqa: F401
     get_member_ids,
     install_failure_switch,
+    wait_until_start_attempted,
 )
 from tests.support.coordinator.etcd.member_cluster import MemberCluster, create_member
-from tests.support.polling import wait_until
+from tests.support.polling import assert_never, wait_until
 
 
 async def assert_value_everywhere(cluster, key, expected):  # noqa: F811
@@ -80,9 +82,8 @@ async def test_stale_pair_cannot_erase_an_acknowledged_write(cluster, fault):  #
     await cluster.stop_members(0, 1)
     getattr(cluster, fault)(1)
     cluster.start_members(1, 2)
-    await asyncio.sleep(OBSERVATION_SECONDS)
+    await assert_no_election(cluster.members.values())
     for member in cluster.members.values():
-        assert not member.has_leader
         assert member.waiting_reason.startswith("no quorum, and no answer from replica-1. Next")
     cluster.start_members(0)
     await assert_value_everywhere(cluster, "key", b"acknowledged")
@@ -139,8 +140,7 @@ async def test_start_failures_do_not_let_a_stale_pair_erase_a_write(cluster, com
     cluster.roll_back_disk(1)
     marker = install_failure_switch(cluster, 0, command)
     cluster.start_members(0, 1, 2)
-    await asyncio.sleep(OBSERVATION_SECONDS)
-    assert not any(member.has_leader for member in cluster.members.values())
+    await assert_no_election(cluster.members.values())
     marker.unlink()
     if "bbolt" in command:
         await cluster.stop_members(0)
@@ -180,8 +180,8 @@ async def test_full_disk_keeps_the_member_and_resumes_with_space(cluster):  # no
     full_marker = install_failure_switch(cluster, 2, "ulimit -f 0")
     cluster.start_members(2)
     await cluster.write_key(0, "key", b"value")
-    await asyncio.sleep(OBSERVATION_SECONDS)
-    assert not cluster.members[2].is_ready
+    await wait_until_start_attempted([cluster.members[2]])
+    await assert_never(lambda: cluster.members[2].is_ready, OBSERVATION_SECONDS)
     full_marker.unlink()
     await assert_value_everywhere(cluster, "key", b"value")
     assert await get_member_ids(cluster) == member_ids

@@ -8,7 +8,7 @@ from fedspectra.coordinator.etcd import membership, peers
 from fedspectra.coordinator.etcd.admission import MemberAdmission
 from fedspectra.coordinator.etcd.gateway import EtcdError
 from fedspectra.coordinator.etcd.member_rule import has_full_quorum
-from tests.support.coordinator.etcd.member import OBSERVATION_SECONDS
+from tests.support.coordinator.etcd.member import assert_no_election
 from tests.support.coordinator.etcd.member_cluster import MemberCluster, PausingGateway
 from tests.support.polling import TIMEOUT, wait_until
 
@@ -69,8 +69,7 @@ async def test_rollback_to_the_time_of_concurrent_removals_keeps_a_later_write(c
     await cluster.stop_members(0, 1, 3, 4)
     cluster.roll_back_disk(1)
     cluster.start_members(1, 2)
-    await asyncio.sleep(OBSERVATION_SECONDS)
-    assert not any(member.has_leader for member in cluster.members.values())
+    await assert_no_election(cluster.members.values())
     cluster.start_members(0, 3, 4)
     await cluster.wait_until_ready()
     assert [await cluster.read_key(index, "key") for index in range(5)] == [b"acknowledged"] * 5

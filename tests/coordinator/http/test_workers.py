@@ -23,7 +23,7 @@ from fedspectra.protocol.tensors import decode_tensors
 from fedspectra.protocol.wire import RejectedError
 from tests.support.coordinator.cluster import INITIAL_PARAMETERS, create_update, run_cluster
 from tests.support.coordinator.http.server import echo_request
-from tests.support.polling import TIMEOUT, wait_until
+from tests.support.polling import TIMEOUT, assert_never, wait_until
 
 LAST_REQUEST = b"GET /last?a=%26 HTTP/1.1\r\nHost: replica\r\nConnection: close\r\n\r\n"
 
@@ -157,7 +157,7 @@ async def test_idle_worker_is_kept_and_a_paused_one_is_replaced(tmp_path, monkey
         await connect()
         [worker] = list_workers()
         monkeypatch.setattr(worker_pool, "_MAX_MISSED_PING_COUNT", 4)
-        await asyncio.sleep(6 * worker_pool._PING_INTERVAL)
+        await assert_never(lambda: not worker.is_running(), 6 * worker_pool._PING_INTERVAL)
         assert list_workers() == [worker]
         worker.suspend()
         await wait_until(lambda: not worker.is_running())

@@ -16,6 +16,7 @@ from fedspectra.coordinator.restore import restore_replica
 from fedspectra.protocol.errors import UnavailableError
 from fedspectra.protocol.wire import KNOWN_VERSION_HEADER
 from tests.support.coordinator.cluster import Cluster, run_cluster
+from tests.support.coordinator.etcd.member import assert_no_election
 from tests.support.coordinator.restore.steps import (
     back_up,
     damage_etcd_files,
@@ -26,14 +27,14 @@ from tests.support.coordinator.restore.steps import (
     synchronize_disks,
     wait_until_excluded,
 )
-from tests.support.polling import TIMEOUT, wait_until
+from tests.support.polling import TIMEOUT, assert_never, wait_until
 
 HALT_SECONDS = 5
 
 
 async def wait_until_halted(cluster, index):
     replica = cluster.replicas[index]
-    await wait_until(lambda: replica.member.waiting_reason)
+    await wait_until(lambda: replica.member.waiting_reason not in (None, "starting"))
     assert not replica.is_ready
 
 
@@ -106,7 +107,7 @@ async def test_moving_another_replicas_etcd_data_away_lets_a_replica_join(cluste
     await assert_recovered(cluster, cluster.header_digest)
 
 
-async def test_moving_the_only_and_unreadable_copy_away_lets_the_replicas_start(cluster):
+async def test_moving_the_only_and_unreadable_copy_away_lets_the_replicas_start(cluster, caplog):
     digest = (await cluster.replicas[0].read_header(0)).model_digest
     await stop_cluster(cluster)
     for path in cluster.directory.glob(f"data/*/blobs/{digest}"):
@@ -114,8 +115,8 @@ async def test_moving_the_only_and_unreadable_copy_away_lets_the_replicas_start(
     (path := cluster.get_data_directory(0) / "blobs" / digest).mkdir()  # A read fails with EISDIR.
     await launch_replicas(cluster, *cluster.indices)
     await wait_until(lambda: cluster.replicas[0].chain.versions)
-    await asyncio.sleep(1)
-    assert not cluster.replicas[0].is_ready
+    await wait_until(lambda: f"{path}: cannot read" in caplog.text)
+    await assert_never(lambda: cluster.replicas[0].is_ready, 1)
     path.rename(cluster.directory / "moved")
     await assert_recovered(cluster, cluster.header_digest)
 
@@ -183,8 +184,7 @@ async def test_one_empty_replacement_waits_for_the_replica_with_the_only_copy(tm
         await stop_cluster(cluster, 0, 3)
         (tmp_path / "copy").rename(cluster.get_data_directory(0))
         await launch_replicas(cluster, 0, 1, 2, 3)
-        await asyncio.sleep(HALT_SECONDS)
-        assert not any(replica.member.has_leader for replica in cluster.replicas.values())
+        await assert_no_election([each.member for each in cluster.replicas.values()], HALT_SECONDS)
         await launch_replicas(cluster, 4)
         await assert_recovered(cluster, header_digest)
 

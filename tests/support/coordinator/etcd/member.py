@@ -6,6 +6,7 @@ import pytest
 
 from fedspectra.coordinator.etcd.membership import list_members
 from tests.support.coordinator.etcd.member_cluster import MemberCluster
+from tests.support.polling import assert_never, wait_until
 
 # Several election timeouts: long enough for an unsafe quorum to form if it were allowed to.
 OBSERVATION_SECONDS = 4
@@ -15,6 +16,16 @@ OBSERVATION_SECONDS = 4
 async def cluster(tmp_path):
     async with MemberCluster(tmp_path, 3) as cluster:
         yield cluster
+
+
+async def wait_until_start_attempted(members):
+    """Wait until each of `members` has started its etcd, or has been refused a start."""
+    await wait_until(lambda: all(member.waiting_reason != "starting" for member in members))
+
+
+async def assert_no_election(members, seconds=OBSERVATION_SECONDS):
+    await wait_until_start_attempted(members)
+    await assert_never(lambda: any(member.has_leader for member in members), seconds)
 
 
 async def get_member_ids(cluster):
