@@ -1,27 +1,34 @@
-# A restarted bank did not recognize the part that arrived during its restart
+# Matching did not judge the rows of a downtime or a start
 
-Found in a run of 400 complete clients, with rounds of 100 s and one part per 300 s.
+Found by a model in two runs of 400 complete clients, with rounds of 100 s and one part per 300 s.
 
-**Symptom.** 120 banks were killed in round 11. 108 had matching evidence again in round 15, and 12 had none up to the end in round 20.
+**Symptom.** 120 banks were killed at once. In the first run 12 of them, and in the second all, had no evidence from matching in the remaining seven rounds or more.
 
-**Cause.** Only an append starts an exchange, and a new session took its first snapshot for none. The 12 are exactly those that had reported
-in round 11 before they were killed, so their first snapshot already had part 3. Part 4 started the exchange, and so went into the histories.
-Part 5 had 30 times the usual rows. A bulk posting is no evidence while its debits can still follow, so there was nothing to judge.
-The other banks only repeated their verdict on earlier rows then. The run ended before a round had part 6.
+**Cause.** Only an append started an exchange. That part, and all parts of the downtime, went into the histories, which give a baseline but no verdict.
+The next part was a bulk posting, and so no evidence either. The banks logged nothing, since their exchanges succeeded.
 
-30 banks of the full-size workload in `MatchingNetwork`, with three rounds per part, reproduce that. The late banks' first verdict came with part 6,
-or with part 5 if that had the usual size. So neither the mailbox, the drop at other banks nor envelopes of ended sessions are needed, and no bank was stuck.
+**First attempt.** The first snapshot counted as an append if the last verdict was at most two slots old. That helped the 12 banks, but the part was still not judged,
+and any longer downtime still waited.
 
-**Fix.** The first snapshot counts as an append if the bank's entry shows that its last part is new: the latest verdict is at most two slots old,
-the snapshot is later than the entry's, and the part advances the verdict's time. The late banks then have their verdict with part 4, as the others do.
+**Fix** (`matching/unjudged.py`).
 
-In 15 restarts of two of six banks, with prompt, hourly, lagging, paused and backlogged exports, no healthy bank was flagged.
-A drop of 30% just after the restart was flagged one or two slots sooner in seven of them, and in the same slot in the others.
+- A bank with an earlier verdict, or whose store has appended, starts with its first snapshot.
+- The rows of both histories after the last verdict's time enter the ledger as evidence, with slots from their timestamps. Without a verdict, those of the first append do.
+  That needs the pair's offset, which tells what period both histories cover. Earlier rows stay out, so a closed incident does not return.
+- A gap between two parts is a pause, and so is the time by which the peers' histories end later. Both wait like any backlog.
+- Banks that start together have not reported their own faults, so for four slots these rows need disagreement with many counterparties.
+- The first append shows for how long the bank had been idle at its start, and corrects the pairs' lags. That error was the reason against an early start.
+- A history ended at the 0.9995 quantile of all timestamps, which is 13 slots early in a window of 90 days. The last part now dates it.
+- After four rounds without a verdict, the log names the reason.
 
-**Rejected.** Starting at every first snapshot would date the end of an idle bank's history at the present, from which the pairs' lags are learned.
-A healthy verdict on bulk rows alone would rest on no evidence.
+Four real clients: one was stopped for 12 parts, in which 30% of its amounts were wrong. It was flagged for both statistics at a rate of 0.3, 9 s after its start and without a further part.
 
-**Left.** After a longer downtime, or without an earlier verdict, a bank still waits for the next append. A bank that waits for rows to judge logs nothing,
-since its exchanges succeed.
+**Failed.** Holding the reported watermark for the time by which the peers' histories end later. Prompt peers then learned a lag of 0, and three of six healthy
+banks were flagged when it was released (`test_timing.py`, exports an hour later). That hold is now local.
+
+**Cost.** Up to 36 hours of sampled rows are matched twice at a start. No message has changed.
+
+**Left.** A pair without instant payments has no offset, so its downtime is not judged. A fault that has ended before the restart opens no incident, since a verdict describes
+the present. If one part has the whole downtime, as from Kafka, its missing rows wait as those of a pause do.
 
 **Tests.** `tests/matching/test_restarts.py`

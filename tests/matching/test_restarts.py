@@ -1,33 +1,131 @@
-"""When a restarted bank starts its exchange, and has a verdict again."""
+"""The rows of a downtime or a start are evidence, and a restart flags no healthy bank."""
 
 import polars as pl
 import pytest
 
-from tests.support.matching import Consortium, create_payments
+from benchmarks.matching.network import START_TIME
+from fedspectra.matching.ledger import OWN
+from tests.support.matching import (
+    BANK_IDS,
+    Consortium,
+    create_payments,
+    drop_rows,
+    select_faulty,
+)
 
 STEP = pl.col("step")
 
 
-def test_part_that_arrives_during_a_restart_starts_the_exchange():
-    consortium = Consortium(payments=create_payments(4, 100, 12)).run_steps(7)
-    consortium.network.restart_bank("banka")
+def copy_rows(*arguments):
+    return lambda rows: pl.concat([rows, rows.filter(select_faulty(*arguments))])
+
+
+def restart_banks(consortium, last_step, bank_ids=("banka",)):
+    """Keep `bank_ids` stopped up to `last_step`, and run their start in the step after it."""
+    stopped = {name: consortium.series.pop(name) for name in bank_ids}
+    consortium.run_steps(last_step).series.update(stopped)
+    for name in bank_ids:
+        consortium.network.restart_bank(name)
     for _ in range(3):  # Clients also exchange between their rounds, until the pairs have started.
-        consortium.step = 8
-        consortium.run_steps(8)
-    assert not consortium.run_steps(12).get_incidents()
-    assert consortium.scored_steps["banka"][-5:] == [7, 9, 10, 11, 12]
+        consortium.step = last_step + 1
+        consortium.run_steps(last_step + 1)
+    return consortium
 
 
-@pytest.mark.parametrize("event", ["long_downtime", "no_new_rows", "no_new_snapshot"])
-def test_part_with_an_unknown_arrival_slot_starts_no_exchange(event):
-    payments = create_payments(4, 100, 12).filter((STEP != 8) | (event != "no_new_rows"))
-    consortium = Consortium(payments=payments).run_steps(7)
-    consortium.network.restart_bank("banka")
-    if event == "long_downtime":
-        consortium.step = 10
-    if event == "no_new_snapshot":
-        consortium.reported_snapshots["banka"] += 1
-    session = consortium.run_steps(consortium.step).network.sessions["banka"].matching
-    assert session._exchange is None
-    consortium.run_steps(consortium.step)
-    assert session._exchange is not None
+@pytest.mark.parametrize("last_stopped_step", [7, 8, 20])
+def test_restarted_bank_has_a_verdict_without_a_further_part(last_stopped_step):
+    consortium = Consortium(payments=create_payments(4, 100, 24)).run_steps(7)
+    restart_banks(consortium, last_stopped_step).run_steps(24)
+    assert not consortium.get_incidents()
+    assert consortium.scored_steps["banka"][6:] == [*range(last_stopped_step + 1, 25)]
+
+
+@pytest.mark.parametrize("restarted_count", [1, 6])
+@pytest.mark.parametrize(
+    ("change", "statistic"), [(drop_rows, "unrecorded_rows"), (copy_rows, "unmatched_rows")]
+)
+def test_fault_in_the_rows_of_a_downtime_is_flagged_at_the_start(
+    change, statistic, restarted_count
+):
+    consortium = Consortium({"banka": change(0.3, 9, 19)}, create_payments(6, 200, 22))
+    restart_banks(consortium.run_steps(7), 19, BANK_IDS[:restarted_count]).run_steps(22)
+    assert consortium.get_incidents().keys() == {"banka"}
+    (incident,) = consortium.get_incidents()["banka"]
+    assert (incident.opened_version, incident.evidence.keys()) == (20, {statistic})
+    assert 0.2 <= incident.rate <= 0.35
+
+
+def test_fault_in_the_first_append_is_flagged():
+    is_early = STEP.is_between(1, 8)
+
+    def merge_parts(rows):
+        return rows.with_columns(step=pl.when(is_early).then(8).otherwise(STEP))
+
+    changes = {"banka": lambda rows: merge_parts(copy_rows(0.3, 1, 8)(rows))}
+    consortium = Consortium(changes, create_payments(6, 200, 12)).run_steps(12)
+    assert consortium.get_incidents().keys() == {"banka"}
+
+
+def test_rows_of_a_closed_incident_are_not_judged_again():
+    consortium = Consortium({"banka": drop_rows(0.4, 8, 14)}, create_payments(6, 200, 36))
+    incidents = consortium.run_steps(26).get_incidents()
+    assert not incidents["banka"][0].is_open
+    assert restart_banks(consortium, 28).run_steps(36).get_incidents() == incidents
+
+
+def test_restarted_bank_is_not_blamed_for_the_defect_of_banks_that_start_with_it():
+    changes = {name: copy_rows(0.3, 9, 40, seed) for seed, name in enumerate(BANK_IDS[:3])}
+    consortium = Consortium(changes, create_payments(10, 600, 28)).run_steps(7)
+    restart_banks(consortium, 19, BANK_IDS).run_steps(28)
+    assert consortium.get_incidents().keys() == set(BANK_IDS[:3])
+
+
+def delay_pause(arrival_step):
+    return pl.when(STEP.is_between(10, 29)).then(arrival_step).otherwise(STEP)
+
+
+@pytest.mark.parametrize("restart_step", [25, 31])
+@pytest.mark.parametrize(
+    ("own_step", "peer_step"),
+    [
+        (delay_pause(30), STEP),
+        (delay_pause(30 + 2 * (STEP - 10)), STEP),
+        (delay_pause(30 + 2 * (29 - STEP)), STEP),
+        ((STEP + 11) // 12 * 12, STEP),
+        (STEP + 5 * (STEP > 0), STEP),
+        (STEP, STEP + 8 * (STEP > 0)),
+        (STEP, delay_pause(30)),
+    ],
+    ids=["pause", "backlog", "reversed_backlog", "hourly", "lag", "lagging_peers", "paused_peers"],
+)
+def test_restart_beside_late_rows_flags_nobody(own_step, peer_step, restart_step):
+    changes = dict.fromkeys(BANK_IDS, lambda rows: rows.with_columns(step=peer_step))
+    changes["banka"] = lambda rows: rows.with_columns(step=own_step)
+    consortium = Consortium(changes, create_payments(5, 150, 50)).run_steps(8)
+    assert not restart_banks(consortium, restart_step - 1).run_steps(50).get_incidents()
+    assert 50 in consortium.scored_steps["banka"]
+
+
+def test_restart_while_closed_does_not_hide_the_lag_of_the_peers():
+    is_closed = pl.any_horizontal(pl.col("src_bank", "dst_bank") == "banka")
+    payments = create_payments(5, 150, 50).filter(~(is_closed & STEP.is_between(10, 29)))
+    late_step = ((pl.col("timestamp") - START_TIME) // 300 + 9).cast(int).clip(0)
+    changes = dict.fromkeys(BANK_IDS[1:], lambda rows: rows.with_columns(step=late_step))
+    consortium = Consortium(changes, payments).run_steps(8)
+    session = restart_banks(consortium, 24).run_steps(30).network.sessions["banka"]
+    assert session.matching._exchange.matcher._lags.lags[OWN].min() >= 8
+
+
+def test_bank_with_nothing_to_judge_logs_the_reason_once(caplog):
+    consortium = Consortium(payments=create_payments(4, 100, 4))
+    with caplog.at_level("INFO", "fedspectra.reconciliation.session"):
+        for _ in range(8):
+            consortium.step = 0
+            consortium.run_steps(0)
+        consortium.run_steps(4)
+    assert [each for each in caplog.messages if each.startswith("banka")] == [
+        "banka: matching has nothing to judge: it starts with the next export that only adds rows",
+        "banka: matching has nothing to judge: "
+        "no counterparty has sent a history with about a day of matching rows",
+        "banka: matching has rows to judge",
+    ]

@@ -8,13 +8,15 @@ from numpy.typing import NDArray
 
 from fedspectra.arrays import BoolArray
 from fedspectra.graph.version import Graph
-from fedspectra.matching.ledger import WINDOW_SLOTS
-from fedspectra.protocol.evidence import DAY_SECONDS, SLOT_SECONDS, round_time
+from fedspectra.matching.ledger import PENDING_SLOTS, WINDOW_SLOTS
+from fedspectra.protocol.evidence import DAY_SECONDS, HOUR_SECONDS, SLOT_SECONDS, round_time
 
 _TIME_SAMPLE_SIZE = 1 << 16
 _WINDOW_SECONDS = WINDOW_SLOTS * SLOT_SECONDS
 _MAX_STALE_APPEND_COUNT = 12
 _START_ROW_COUNT = 64
+_MIN_DATED_ROW_COUNT = 8
+"""A part with fewer rows can consist of outliers."""
 _MAX_TRANSIT_SLOTS = 2
 """An envelope can take so long, so a smaller difference between two clocks is ignored."""
 _OFFSET_SAMPLE_COUNT = 8
@@ -39,7 +41,22 @@ def find_latest_time(graph: Graph) -> float | None:
     last = next((each for each in graph.transfer_parts[::-1] if each.stop > each.start), None)
     if last and len(last_times := _sample_times(graph, last.start, last.stop)):
         limit = max(limit, last_times[(len(last_times) - 1) // 2])
-    return _get_quantile(times[times <= limit + DAY_SECONDS], 0.9995)
+    latest_time = _get_quantile(times[times <= limit + DAY_SECONDS], 0.9995)
+    # That quantile can be several exports before the end of a long window.
+    if last and last.stop - last.start >= _MIN_DATED_ROW_COUNT:
+        return max(latest_time, *(find_time_range(graph, last.start, last.stop) or [latest_time]))
+    return latest_time
+
+
+def find_time_range(graph: Graph, start: int, stop: int) -> tuple[float, float] | None:
+    """Return the first and the last timestamp of the rows `start:stop`, without outliers."""
+    if not len(times := _sample_times(graph, start, stop)):
+        return None
+    lower, median, upper = (_get_quantile(times, share) for share in (0.1, 0.5, 0.9))
+    first = lower - min((median - lower) / 2, HOUR_SECONDS)
+    last = upper + min((upper - median) / 2, HOUR_SECONDS)
+    times = times[(times >= first) & (times <= last)]
+    return float(times[0]), float(times[-1])
 
 
 class DataClock:
@@ -53,6 +70,16 @@ class DataClock:
     def is_lost(self) -> bool:
         """Whether the appends have long had no row near `time`, so that it must be found again."""
         return self._stale_append_count >= _MAX_STALE_APPEND_COUNT
+
+    def backdate_start(self, graph: Graph, slot: int) -> int:
+        """Return by how many slots `time` was reached before the slot that the clock has for it.
+
+        `graph` has the first append since, which has arrived in `slot`. The clock is corrected.
+        """
+        slot_count = round(((find_latest_time(graph) or 0) - self.time) / SLOT_SECONDS)
+        slot_count = min(max(slot_count - (slot - self._slot), 0), PENDING_SLOTS)
+        self._slot -= slot_count
+        return slot_count
 
     def add_rows(self, graph: Graph, start: int, slot: int, has_expiries: bool) -> RowKinds:
         """Advance with the rows of `graph` from `start`, which have arrived in `slot`.

@@ -25,6 +25,7 @@ from fedspectra.matching.sampling import (
     SampledHistory,
     list_key_kinds,
 )
+from fedspectra.matching.unjudged import UnjudgedPeriod
 from fedspectra.protocol.evidence import SLOTS_PER_DAY
 
 _MIN_BASELINE_ROWS = 16
@@ -36,6 +37,7 @@ class Exchange:
     """Matches the rows appended to `graph` from `slot` on. It replaces `directory`'s channels.
 
     Args:
+        unjudged: See `Matcher`.
         open_faults: See `Matcher`.
         conditions: See `Checkpoints`.
     """
@@ -45,6 +47,7 @@ class Exchange:
         directory: PeerDirectory,
         graph: Graph,
         slot: int,
+        unjudged: UnjudgedPeriod,
         open_faults: dict[int, Fault],
         parameters: Parameters,
         conditions: object,
@@ -53,7 +56,7 @@ class Exchange:
         self._checkpoints = Checkpoints(graph, conditions, directory.secret)
         self._directory, self._export_slot = directory, slot
         self._collectors = CollectorTable(graph.account_count)
-        self.matcher = Matcher(slot, open_faults, self._collectors, parameters)
+        self.matcher = Matcher(slot, unjudged, open_faults, self._collectors, parameters)
         self._sampler = RowSampler(parameters.bulk_factor, self._collectors)
         self._row_count = self.expired_row_count = 0
         """The rows that have left the graph, which the `position` of a ROW record includes."""
@@ -66,6 +69,11 @@ class Exchange:
         """By peer: the histories that await the peer's, until the next append."""
         for peer in directory.keyed_peers:
             peer.channel, peer.clock = None, PeerClock()
+
+    def backdate_start(self, slot_count: int) -> None:
+        """Record, before the first append, that the last export was `slot_count` slots older."""
+        self._export_slot -= slot_count
+        self.matcher.backdate_start(slot_count)
 
     def exchange_rows(
         self,
@@ -134,7 +142,8 @@ class Exchange:
         if learned:
             learned = learn_collectors(learned, self._collectors, slot, known.excluded_slots)
             awaited_count = len(requests) - len(streaming)
-            self.matcher.replace_peers(learned, known, slot - self._export_slot, awaited_count)
+            idle_slot_count = slot - self._export_slot
+            self.matcher.replace_peers(learned, known, slot, idle_slot_count, awaited_count)
         if resumed := [
             peer.index
             for peer, stream in accepted.items()

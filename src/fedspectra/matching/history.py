@@ -143,7 +143,7 @@ def learn_collectors(
             leads = debits["own_slot"] - debits["peer_slot"] + pair.offset
             peer_share = float((leads > END_MARGIN_SLOTS).sum() / (len(leads) + 1))
             pair = pair._replace(leading_shares=(collectors.leading_share, peer_share))
-        results[peer] = pair._replace(rows=NO_ROWS)
+        results[peer] = pair
     return results
 
 

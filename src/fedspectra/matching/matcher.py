@@ -1,5 +1,6 @@
 """Decides from sampled hashes whether this bank has extra rows, or lacks rows."""
 
+import statistics
 from collections import deque
 from collections.abc import Mapping
 from typing import Any, NamedTuple
@@ -38,6 +39,7 @@ from fedspectra.matching.ledger import (
 from fedspectra.matching.parameters import Parameters
 from fedspectra.matching.progress import ExportProgress
 from fedspectra.matching.shares import CODE_COUNT, SHARES, SHARES_SHAPE, encode_shares, pool_shares
+from fedspectra.matching.unjudged import UnjudgedPeriod, select_unjudged_rows
 from fedspectra.protocol.evidence import SLOTS_PER_DAY
 
 _NO_PEER = -1
@@ -61,7 +63,8 @@ class Matcher:
     """The evidence of one bank. Peers are numbered from 0.
 
     Args:
-        slot: The present slot.
+        slot: The present slot, in which the bank's history ends.
+        unjudged: The part of that history which is evidence.
         open_faults: By holder, a fault that is known to be open. It is reported until
             there is evidence of its end.
     """
@@ -69,6 +72,7 @@ class Matcher:
     def __init__(
         self,
         slot: int,
+        unjudged: UnjudgedPeriod,
         open_faults: dict[int, Fault],
         collectors: CollectorTable,
         parameters: Parameters,
@@ -80,7 +84,14 @@ class Matcher:
         for holder, (rate, age, direction) in open_faults.items():
             self._states[holder].known_fault = KnownFault(direction, rate, slot, slot - age)
         self._ledger, self._progress = Ledger(), ExportProgress(parameters, slot)
+        for slots in unjudged.exports:
+            self._progress.hold_slots(slots)
+        self._start_slot, self._judged_slot = slot, unjudged.judged_slot
+        self._unjudged_until = -WINDOW_SLOTS
+        """The latest slot in which a history has added rows to the ledger."""
         self._lags, self._collectors = PairLags(), collectors
+        self._first_lags: dict[int, tuple[int, int]] = {}
+        """By peer and holder: the lags that the pair's latest history has shown."""
         self._late_matches: deque[tuple[int, Records]] = deque()
         """With their slots: the recent MATCH records whose own row came before the peer's."""
         self._counts = np.zeros((1, *SUMS_SHAPE))
@@ -92,23 +103,40 @@ class Matcher:
         self._episodes: tuple[Episode, ...] = ()
         """With `_shares`: what `assess_rows` has found in `_assessed_slot`."""
 
+    @property
+    def has_baseline(self) -> bool:
+        """Whether any pair's history has shown its usual unmatched share."""
+        return bool(self._counts.any())
+
     def replace_peers(
         self,
         pairs: Mapping[int, PairHistory],
         known: KnownFaults,
+        present_slot: int,
         idle_slot_count: int,
         awaited_count: int,
     ) -> None:
         """Start again with the peers of `pairs`, and search their histories for a fault.
 
-        The bank's history ends with an export that arrived `idle_slot_count` slots ago.
+        The bank's history ends with an export that arrived `idle_slot_count` before `present_slot`.
         `awaited_count` further peers are about to send their histories.
         """
         peer_count, slot = max(pairs) + 1, self._slot
+        is_starting = present_slot <= self._start_slot + _BATCH_SLOT_COUNT
+        pairs = {
+            peer: select_unjudged_rows(
+                pair,
+                self._judged_slot if is_starting and peer not in self._first_lags else None,
+                present_slot,
+                idle_slot_count,
+            )
+            for peer, pair in pairs.items()
+        }
         for peer, pair in pairs.items():
             offset = 0 if pair.offset is None else pair.offset + idle_slot_count
             own_lag, peer_lag = pair.posting_lags
-            self._lags.replace_peer(peer, (own_lag + offset, peer_lag - offset))
+            self._first_lags[peer] = own_lag + offset, peer_lag - offset
+            self._lags.replace_peer(peer, self._first_lags[peer])
             self._record_late_matches(pair.matches, pair.offset or 0)
         self._counts = _extend_array(self._counts, peer_count)
         self._peer_episodes = _extend_array(self._peer_episodes, peer_count)
@@ -117,14 +145,37 @@ class Matcher:
         self._peer_shares = _extend_array(self._peer_shares, peer_count)
         unmatched_rows = np.concatenate([each.unmatched_rows for each in pairs.values()])
         self._ledger.replace_peers(list(pairs), unmatched_rows, slot)
+        if unjudged_pairs := [each for each in pairs.values() if len(each.rows)]:
+            self._add_unjudged_rows(unjudged_pairs, present_slot)
         if slot > self._batch_slot + _BATCH_SLOT_COUNT:
             self._batch_slot, self._batch = slot, {}
         for peer, pair in pairs.items():
-            self._batch[peer] = pair._replace(unmatched_rows=NO_ROWS, matches=NO_MATCHES)
+            self._batch[peer] = pair._replace(
+                unmatched_rows=NO_ROWS, matches=NO_MATCHES, rows=NO_ROWS
+            )
         rates = self._search_batch(known, awaited_count)
         for peer, pair in self._batch.items():
             self._counts[peer] = sum_healthy_counts(pair.counts, rates)
         self._baseline = compute_baseline(self._counts, self._parameters)
+
+    def _add_unjudged_rows(self, pairs: list[PairHistory], slot: int) -> None:
+        """Make the `rows` of `pairs`, whose histories have arrived in `slot`, evidence."""
+        rows = np.concatenate([each.rows for each in pairs])
+        self._ledger.add_rows(rows[np.argsort(rows["slot"], kind="stable")], self._slot)
+        self._progress.record_history(self._ledger.rows[-len(rows) :])
+        # The peers' histories can end later, and the bank may yet export that period in any order.
+        # The peers take that lag from the histories, so it must not be in the watermark too.
+        offset = statistics.median_low(each.offset or 0 for each in pairs)
+        self._progress.hold_slots(range(slot + offset + 1, slot + 1), is_reported=False)
+        self._unjudged_until = slot
+
+    def backdate_start(self, slot_count: int) -> None:
+        """Record that the bank's history had ended `slot_count` slots before the first slot."""
+        self._judged_slot -= slot_count
+        self._progress.export_slot -= slot_count
+        self._progress.hold_slots(range(self._start_slot - slot_count + 1, self._start_slot + 1))
+        for peer, (own_lag, peer_lag) in self._first_lags.items():
+            self._lags.replace_peer(peer, (own_lag + slot_count, peer_lag))
 
     def resume_peers(self, peers: list[int]) -> None:
         """Keep the baseline of the restarted `peers`, which no longer explain any earlier row."""
@@ -246,13 +297,21 @@ class Matcher:
         self._assessed_slot, self._episodes = slot, tuple(episodes)
         shares = encode_shares(rows, slot, watermarks, late_shares[CREDIT])
         self._shares = shares.tobytes()
-        ratios = sum_ratios(rows, expectations, self._ratio_table, _NO_PEER, parameters)
+        ratios = self._sum_ratios(expectations, _NO_PEER)
         return {
             holder: self._find_fault(holder, ratios, expectations)
             for holder, state in enumerate(self._states)
             if ratios[holder, :, : BATCH + holder].any()
-            or (state.known_fault and self._counts.any())
+            or (state.known_fault and self.has_baseline)
         }
+
+    def _sum_ratios(self, expectations: Expectations, excluded_peer: int) -> NDArray[np.float32]:
+        parameters, rows = self._parameters, self._ledger.rows
+        if self._slot < self._unjudged_until + parameters.unreported_slots:
+            # Peers that have started too have not yet reported their own faults in these rows.
+            slot_count = max(self._slot - self._judged_slot, parameters.unreported_slots)
+            parameters = parameters._replace(unreported_slots=slot_count)
+        return sum_ratios(rows, expectations, self._ratio_table, excluded_peer, parameters)
 
     def count_healthy_slots(self) -> int:
         """Return the slots since the end of a fault whose alarm has just closed, or else 0."""
@@ -303,7 +362,7 @@ class Matcher:
             if known and alarm.age >= known.get_age(slot):
                 fault = fault._replace(age=slot - known.onset)
             else:
-                ratios = sum_ratios(rows, expectations, table, int(evidence.argmax()), parameters)
+                ratios = self._sum_ratios(expectations, int(evidence.argmax()))
                 ratios, others_weight = ratios[holder], weight * parameters.single_peer_factor
                 if not state.confirm_alarm(slot, ratios[: alarm.age + 1], limits, others_weight):
                     alarm, fault = Alarm(), None

@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedspectra.kernels.compilation import compile_kernel
-from fedspectra.matching.ledger import CREDIT, OWN, PEER, WINDOW_SLOTS, Records
+from fedspectra.matching.ledger import CREDIT, OWN, PEER, UNMATCHED, WINDOW_SLOTS, Records
 from fedspectra.matching.parameters import Parameters
 from fedspectra.protocol.evidence import SLOTS_PER_DAY
 
@@ -33,6 +33,10 @@ class _Backlog:
     first: int
     last: int
     grace_slot_count: int
+    is_reported: bool
+    """Whether it holds the watermark that the peers get."""
+    held_count: int = 0
+    """So many of its latest slots are not due."""
     idle_slot_count: int = 0
     """For how long the bank has exported other rows only."""
 
@@ -72,8 +76,8 @@ class ExportProgress:
 
     def predict_watermark(self, slot: int) -> int:
         """Return the slot up to which all rows are due, once the peers' rows of `slot` are in."""
-        if self._backlogs:
-            return self.latest_slot - 1 - int(np.flatnonzero(~self.is_due).max(initial=-1))
+        if reported := [each for each in self._backlogs if each.is_reported]:
+            return min(each.last - each.held_count for each in reported)
         is_prompt = self.export_slot == slot == self.latest_slot + 1 and self._was_prompt
         return slot if is_prompt else self.latest_slot
 
@@ -96,6 +100,23 @@ class ExportProgress:
         if self._backlogs:
             self.is_due[:] = True
             self._backlogs = [each for each in self._backlogs if self._hold_backlog(each)]
+
+    def record_history(self, rows: Records) -> None:
+        """Record the ledger's `rows` that come from histories, which `hold_slots` can cover."""
+        ages = self._slot - rows["slot"]
+        is_credit = (rows["holder"] == PEER) & (rows["direction"] == CREDIT)
+        is_credit &= (ages >= 0) & (ages < WINDOW_SLOTS)
+        is_exported = is_credit & (rows["state"] != UNMATCHED)
+        for index, mask in ((_AWAITED, is_credit), (_EXPORTED, is_exported)):
+            self._counts[index] += np.bincount(ages[mask], minlength=WINDOW_SLOTS)
+
+    def hold_slots(self, slots: range, is_reported: bool = True) -> None:
+        """Treat those of `slots` that the watermark has passed as a possible backlog."""
+        slots = range(slots.start, min(slots.stop, self.latest_slot + 1))
+        if len(slots) > _MAX_LEAD_SLOTS:
+            is_pause = len(slots) > self._compute_max_gap()
+            grace = min(len(slots) // 4 + 1, self._parameters.max_grace_slots) * is_pause
+            self._backlogs.append(_Backlog(slots[0], slots[-1], grace, is_reported))
 
     def compute_late_shares(self) -> NDArray[np.float64]:
         """Return the share of the peers' rows still to match, by [direction, age at `latest_slot`].
@@ -143,11 +164,8 @@ class ExportProgress:
         reached = int(
             slots[int((1 - parameters.watermark_trim / self._gaps[-1]) * (len(slots) - 1))]
         )
-        if (length := reached - self.latest_slot) > _MAX_LEAD_SLOTS:
-            is_pause = length > self._compute_max_gap()
-            grace = min(length // 4 + 1, parameters.max_grace_slots) * is_pause
-            self._backlogs.append(_Backlog(self.latest_slot + 1, reached, grace))
-        self.latest_slot = max(self.latest_slot, reached)
+        earlier_slot, self.latest_slot = self.latest_slot, max(self.latest_slot, reached)
+        self.hold_slots(range(earlier_slot + 1, reached + 1))
 
     def _hold_backlog(self, backlog: _Backlog) -> bool:
         """Clear `is_due` for the slots of `backlog` that are not; return whether it has any."""
@@ -163,7 +181,7 @@ class ExportProgress:
             # The latest slots of which under a third of the rows have come.
             held_count = int(np.append(0, (awaited - 3 * exported).cumsum()).argmax())
             held_count -= int(idle_count / self._parameters.drain_factor)
-        start = self.latest_slot - backlog.last
+        start, backlog.held_count = self.latest_slot - backlog.last, held_count
         self.is_due[start : start + max(held_count, 0)] = False
         return held_count > 0
 

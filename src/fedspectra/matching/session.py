@@ -23,6 +23,7 @@ from fedspectra.matching.matcher import Fault
 from fedspectra.matching.parameters import PARAMETERS, Parameters
 from fedspectra.matching.peers import Peer, PeerDirectory
 from fedspectra.matching.sampling import list_key_kinds
+from fedspectra.matching.unjudged import find_unjudged_period
 from fedspectra.protocol.evidence import (
     SLOT_SECONDS,
     SLOTS_PER_DAY,
@@ -36,10 +37,12 @@ from fedspectra.protocol.manifest import Contributor
 
 _STATISTIC_NAMES = {OWN: UNMATCHED_ROWS, PEER: UNRECORDED_ROWS}
 _MAX_CLOCK_REGRESSION_SLOTS = 2
-_MAX_RESTART_SLOTS = 2
-"""After a longer downtime, the arrival slot of the latest part is unknown."""
 _DEBIT_BIT = 4
 _MAX_EXCLUDED_SLOTS = 4 * SLOTS_PER_DAY
+_NO_COLUMNS = "the transfers need src_bank, dst_bank, timestamp, and amount or end_to_end_id"
+_NO_APPEND = "it starts with the next export that only adds rows"
+_NO_BASELINE = "no counterparty has sent a history with about a day of matching rows"
+_NO_ROWS = "none of the sampled rows since its start is due at both banks and is evidence"
 
 
 class MatchingSession:
@@ -56,6 +59,10 @@ class MatchingSession:
         self.matched_rows: MatchedRows | None = None
         """What the last `assess_rows` has found, if the bank has a fault or an incident."""
         self._slot, self._clock = 0, DataClock(0, 0)
+        self._has_append = False
+        """Whether the exchange has seen an export arrive, which dates the end of the history."""
+        self.idle_reason: str | None = None
+        """Why the last `assess_rows` has found nothing to judge."""
 
     def exchange_rows(
         self,
@@ -78,9 +85,9 @@ class MatchingSession:
         incidents, slot = entry.incidents if entry else (), int(time // SLOT_SECONDS)
         earlier_parts, self._parts = self._parts, graph.transfer_parts
         start = find_appended_start(earlier_parts, self._parts)
-        key_kinds = list_key_kinds(graph)
-        if key_kinds and entry and not earlier_parts:
-            start = _find_append_during_restart(graph, entry, slot)
+        key_kinds, cursor = list_key_kinds(graph), _get_cursor(entry)
+        if entry and not earlier_parts and (cursor or _has_appended_rows(graph)):
+            start = graph.snapshot_row_count
         conditions = key_kinds, [each.opened_version for each in incidents if each.is_accepted][-1:]
         # An error below leaves no exchange, so that the next round starts from the history.
         exchange, self._exchange = self._exchange, None
@@ -94,10 +101,19 @@ class MatchingSession:
             if self._parts == earlier_parts:
                 return []
             self._slot, self._conditions = slot, conditions
-            self._clock = DataClock(find_latest_time(graph) or 0, slot)
-            faults = _list_open_faults(incidents, _get_cursor(entry))
-            exchange = Exchange(self._directory, graph, slot, faults, self._parameters, conditions)
+            latest_time = find_latest_time(graph) or 0
+            self._clock, self._has_append = DataClock(latest_time, slot), False
+            judged_time = cursor.time if cursor else None
+            new_row_start = start if earlier_parts else graph.new_row_start
+            unjudged = find_unjudged_period(graph, slot, latest_time, judged_time, new_row_start)
+            faults = _list_open_faults(incidents, cursor)
+            exchange = Exchange(
+                self._directory, graph, slot, unjudged, faults, self._parameters, conditions
+            )
         self._slot = slot = max(self._slot, slot)
+        if not self._has_append and start < graph.snapshot_row_count:
+            self._has_append = True
+            exchange.backdate_start(self._clock.backdate_start(graph, slot))
         has_expiries = bool(earlier_parts) and start < earlier_parts[-1].stop
         row_kinds = self._clock.add_rows(graph, start, slot, has_expiries)
         known = self._describe_incidents(incidents)
@@ -111,9 +127,11 @@ class MatchingSession:
         """Return the evidence by source. The arguments are those of the last `exchange_rows`."""
         self.matched_rows = None
         if not self._exchange:
+            self.idle_reason = _NO_APPEND if list_key_kinds(graph) else _NO_COLUMNS
             return {}
         matcher = self._exchange.matcher
         faults = matcher.assess_rows()
+        self.idle_reason = None if faults else _NO_ROWS if matcher.has_baseline else _NO_BASELINE
         if (fault := faults.get(OWN)) or (entry and entry.incidents):
             extra = matcher.find_extra_rows(fault) if fault else np.zeros(0, np.uint32)
             self.matched_rows = MatchedRows(
@@ -182,24 +200,8 @@ class MatchingSession:
         return Evidence(previous_token=cursor.token if cursor else None, intervals=(interval,))
 
 
-def _find_append_during_restart(graph: Graph, entry: Contributor, slot: int) -> int | None:
-    """Return the first row of the last part of `graph`, if that has arrived since `entry`.
-
-    An exchange dates the end of the history at its first `slot`, and the pairs' lags follow from
-    that. So the previous session's last verdict must be recent, and must precede the part's rows.
-    """
-    cursor = _get_cursor(entry)
-    if cursor is None or cursor.time is None:
-        return None
-    cursor_slot = int(cursor.token.split("-")[0])
-    if abs(slot - cursor_slot) > _MAX_RESTART_SLOTS or not 0 < entry.snapshot < graph.snapshot:
-        return None
-    start = max((each.start for each in graph.transfer_parts if each.stop > each.start), default=0)
-    if not start:
-        return None
-    clock = DataClock(cursor.time, cursor_slot)
-    clock.add_rows(graph, start, slot, has_expiries=False)
-    return start if clock.time > cursor.time else None
+def _has_appended_rows(graph: Graph) -> bool:
+    return 0 < graph.new_row_start < graph.snapshot_row_count
 
 
 def _create_token(slot: int, faults: dict[int, Fault | None], cursor: Cursor | None) -> str | None:

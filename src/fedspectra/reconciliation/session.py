@@ -23,6 +23,9 @@ from fedspectra.reconciliation.timeline import Timeline
 
 logger = logging.getLogger(__name__)
 
+_MAX_IDLE_ROUND_COUNT = 3
+"""Matching can have nothing to judge for so many rounds, as at a start, before that is logged."""
+
 
 class Bundle(msgspec.Struct, array_like=True, omit_defaults=True):
     """The plaintext of one item."""
@@ -74,6 +77,8 @@ class PeerSession:
         self.reconciler, self._counter = Reconciler(memory), RowCounter()
         self._outbox, self._mailbox_id = Outbox(), ""
         self._counted: tuple[Timeline, list[str | None], Counts] | None = None
+        self._idle_round_count = 0
+        self._logged_idle_reason: str | None = None
 
     def exchange_items(
         self,
@@ -90,6 +95,7 @@ class PeerSession:
         directory, reconciler, (graph, _, time, entry) = self._directory, self.reconciler, pinned
         if not is_final:
             directory.start_round()
+            self._log_idle_matching()
         received = self._open_replies(replies)
         if counts := self._count_rows(pinned):
             reconciler.update_counts(counts, entry.incidents if entry else ())
@@ -129,6 +135,20 @@ class PeerSession:
         if not is_final:
             outbox.start_round(len(directory.peers) + 1)
         return items + outbox.take_items(), findings
+
+    def _log_idle_matching(self) -> None:
+        """Log once why matching has had no verdict in the last rounds, and when it has one."""
+        reason = self.matching.idle_reason if self.matching else None
+        self._idle_round_count = self._idle_round_count + 1 if reason else 0
+        if reason == self._logged_idle_reason:
+            return
+        if reason is None:
+            logger.info("%s: matching has rows to judge", self._name)
+        elif self._idle_round_count > _MAX_IDLE_ROUND_COUNT:
+            logger.warning("%s: matching has nothing to judge: %s", self._name, reason)
+        else:
+            return
+        self._logged_idle_reason = reason
 
     def _open_replies(self, replies: Sequence[MailboxReply]) -> list[tuple[Peer, Bundle]]:
         """Return the valid bundles of `replies`, with their senders. Any other counts as lost."""
