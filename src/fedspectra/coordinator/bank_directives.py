@@ -5,18 +5,21 @@ import logging
 import time
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
+from dataclasses import replace
 from pathlib import Path
 
 import msgspec
 
 from fedspectra.coordinator.etcd.gateway import EtcdGateway
 from fedspectra.coordinator.etcd.operations import KeyValue, Put, create_unchanged_condition
+from fedspectra.coordinator.etcd.wal import list_proposed_values
 from fedspectra.coordinator.storage.directives import write_directives
 from fedspectra.coordinator.storage.metadata import MetadataStore
 from fedspectra.coordinator.storage.replication import BlobNotFoundError, ReplicatedStore
 from fedspectra.protocol.bank_records import DirectivesRecord, locate_directives, read_directives
 from fedspectra.protocol.base import Buffer, ClientId, Digest, compute_digest
 from fedspectra.protocol.errors import StorageError, UnavailableError
+from fedspectra.system.files import is_media_error
 
 logger = logging.getLogger(__name__)
 
@@ -33,6 +36,32 @@ async def read_directives_records(
     """Return every bank's record at `revision` (0: the member's latest)."""
     items = (await gateway.read_range(_KEY_PREFIX, True, revision, serializable=True)).items
     return {item.key.removeprefix(_KEY_PREFIX): _decode_record(item) for item in items}
+
+
+async def read_logged_records(
+    gateway: EtcdGateway, wal_directory: Path
+) -> dict[ClientId, DirectivesRecord]:
+    """Return every bank's record in a stopped member, whose database `gateway` reads.
+
+    etcd commits its database periodically, so the last confirmed writes are only in its log.
+    """
+    result = await gateway.read_range(_KEY_PREFIX, prefix=True, serializable=True)
+    items = {item.key: item for item in result.items}
+    try:
+        proposals = await asyncio.to_thread(list_proposed_values, wal_directory, _KEY_PREFIX)
+    except OSError as error:
+        if not is_media_error(error):
+            raise
+        logger.warning("the banks' last erasures in %s are lost: %s", wal_directory, error)
+        proposals = {}
+    for key, values in proposals.items():
+        item = items.get(key, KeyValue(key, b"", 0, 0, 0))
+        if values[-1] != item.value:
+            applied_count = values.index(item.value) + 1 if item.value in values else 0
+            version = item.version + len(values) - applied_count
+            logged = replace(item, value=values[-1], version=version)
+            items[key] = max(item, logged, key=lambda each: _decode_record(each).stored_at)
+    return {key.removeprefix(_KEY_PREFIX): _decode_record(item) for key, item in items.items()}
 
 
 def create_record_write(bank: ClientId, record: DirectivesRecord) -> Put:
@@ -173,7 +202,7 @@ def _get_peer_path(bank: ClientId, digest: Digest) -> str:
 
 
 def _decode_record(item: KeyValue) -> DirectivesRecord:
-    """Release 0.4 stored only the digest. The revision then orders the copies of one cluster."""
+    """Release 0.4 stored only the digest. The key's version then orders a cluster's copies."""
     if item.value.startswith(b"["):
         return msgspec.json.decode(item.value, type=DirectivesRecord)
-    return DirectivesRecord(item.value.decode(), item.mod_revision)
+    return DirectivesRecord(item.value.decode(), item.version)

@@ -7,6 +7,7 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from fedspectra.coordinator.etcd import admission
+from fedspectra.coordinator.etcd.operations import Put
 from fedspectra.coordinator.etcd.storage import DATABASE_PATH
 from fedspectra.coordinator.restore import restore_replica
 from fedspectra.coordinator.storage import recovery
@@ -14,6 +15,7 @@ from fedspectra.coordinator.storage.checkpoint import read_checkpoint, save_chec
 from fedspectra.coordinator.storage.directives import KEPT_FILE_COUNT
 from fedspectra.coordinator.storage.disk import DiskStore
 from fedspectra.protocol.bank_records import DIRECTIVES_PATH, MAX_DIRECTIVES_BYTES
+from fedspectra.protocol.base import compute_digest
 from tests.support.coordinator.cluster import run_cluster
 from tests.support.coordinator.etcd.root_header import commit_database
 from tests.support.coordinator.restore.steps import (
@@ -126,8 +128,6 @@ async def test_replica_adds_the_directives_that_a_restore_has_not_read(tmp_path,
         await synchronize_disks(cluster)
         await cluster.stop_replicas(0)
         await cluster.request("a", "POST", DIRECTIVES_PATH, b"later")
-        for replica in cluster.replicas.values() if is_release_0_4 else ():
-            await commit_database(replica.member.gateway)
         await stop_cluster(cluster)
         for index in range(3) if is_release_0_4 else ():
             remove_bank_records(cluster.get_data_directory(index))
@@ -135,22 +135,60 @@ async def test_replica_adds_the_directives_that_a_restore_has_not_read(tmp_path,
         assert await read_directives(cluster, 0) == b"later"
 
 
-@pytest.mark.xfail(
-    reason="The directives of release 0.4 are read from etcd's database without its raft log",
-    raises=AssertionError,
-    strict=True,
-)
-async def test_restore_reads_the_directives_that_only_the_raft_log_of_release_0_4_has(tmp_path):
+async def store_as_release_0_4(cluster, content):
+    """Store `content` on every running replica, and only its digest in etcd."""
+    digest = compute_digest(content)
+    for replica in cluster.replicas.values():
+        replica.directives.write_file("a", digest, [content])
+    await replica.member.gateway.transact(
+        success=[Put("/fedspectra/directives/a", digest.encode())]
+    )
+
+
+@pytest.mark.parametrize("committed_count", [0, 1, 2])
+async def test_restore_reads_the_directives_that_only_the_raft_log_of_release_0_4_has(
+    tmp_path, committed_count
+):
+    contents = [b"first", b"second", b"third"]
     async with run_cluster(tmp_path, {"a": 1}) as cluster:
         database_path = cluster.get_data_directory(0) / DATABASE_PATH
+        for content in contents[:committed_count]:
+            await store_as_release_0_4(cluster, content)
         await commit_database(cluster.replicas[0].member.gateway)
         last_commit = database_path.read_bytes()
-        await cluster.request("a", "POST", DIRECTIVES_PATH, b"erasures")
+        for content in contents[committed_count:]:
+            await store_as_release_0_4(cluster, content)
         await stop_cluster(cluster)
         database_path.write_bytes(last_commit)  # As after a kill before etcd's periodic commit.
         remove_bank_records(cluster.get_data_directory(0))
         await restore_cluster(cluster, 100)
-        assert await read_directives(cluster, 0) == b"erasures"
+        assert await read_directives(cluster, 0) == b"third"
+
+
+@pytest.mark.parametrize("restored_index", [0, 1])
+async def test_raft_log_of_release_0_4_outranks_the_later_database_of_a_stopped_replica(
+    tmp_path, restored_index
+):
+    async with run_cluster(tmp_path, {"a": 1}, 3) as cluster:
+        paths = [cluster.get_data_directory(index) / DATABASE_PATH for index in range(3)]
+        await synchronize_disks(cluster)
+        for replica in cluster.replicas.values():
+            await commit_database(replica.member.gateway)
+        last_commits = [path.read_bytes() for path in paths]
+        await store_as_release_0_4(cluster, b"earlier")
+        await synchronize_disks(cluster)
+        await commit_database(cluster.replicas[0].member.gateway)
+        await cluster.stop_replicas(0)
+        await cluster.get_status()
+        await store_as_release_0_4(cluster, b"later")
+        await stop_cluster(cluster)
+        for index in (1, 2):
+            paths[index].write_bytes(last_commits[index])
+        for index in range(3):
+            remove_bank_records(cluster.get_data_directory(index))
+        await restore_replica(cluster.load_config(restored_index), 100, None)
+        await cluster.start_replicas(0, 1, 2)
+        assert await read_directives(cluster, restored_index) == b"later"
 
 
 async def test_restore_reads_the_directives_that_a_checkpoint_of_release_0_4_lacks(tmp_path):

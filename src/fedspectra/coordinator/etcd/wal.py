@@ -10,6 +10,7 @@ from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
+from fedspectra.coordinator.etcd.operations import CHECKSUM_BYTES, append_checksum
 from fedspectra.coordinator.etcd.wal_segment import (
     ENTRY_RECORD,
     HARD_STATE_RECORD,
@@ -85,6 +86,23 @@ def list_head_digests(wal_directory: Path) -> list[str]:
         for path in _list_segments(wal_directory)[-2:]
         for digest in _HEAD_PATTERN.findall(Segment(path).content)
     ]
+
+
+def list_proposed_values(wal_directory: Path, key_prefix: str) -> dict[str, list[bytes]]:
+    """Return the values that the log after its last snapshot puts under `key_prefix`, by key and
+    oldest first. They include uncommitted ones, because etcd does not sync the commit index."""
+    snapshot_index = 0
+    puts: list[tuple[Record, bytes, bytes]] = []
+    for segment in map(Segment, _list_segments(wal_directory)):
+        indices = (each.fields.get(1, 0) for each in segment.iter_snapshot_records())
+        snapshot_index = max([snapshot_index, *indices])
+        puts += segment.iter_puts(key_prefix.encode())
+    values: dict[str, list[bytes]] = {}
+    for record, key, stored in puts:
+        value, log_index = stored[:-CHECKSUM_BYTES], _get_entry_position(record).log_index
+        if log_index > snapshot_index and stored == append_checksum(key, value):
+            values.setdefault(key.decode(), []).append(value)
+    return values
 
 
 def _list_segments(wal_directory: Path) -> list[Path]:

@@ -72,6 +72,28 @@ class Segment:
             if record := _decode_record(content, offsets, 1):
                 yield record
 
+    def iter_snapshot_records(self) -> Iterator[Record]:
+        """Yield the valid snapshot records. Only their frames are decoded."""
+        start, content = bytes([0x08, SNAPSHOT_RECORD]), self.content
+        indices = (i for i, at in enumerate(self.offsets) if content[at + 8 : at + 10] == start)
+        return (record for _, record in self.iter_records(indices))
+
+    def iter_puts(self, key_prefix: bytes) -> Iterator[tuple[Record, bytes, bytes]]:
+        """Yield each valid entry's `PutRequest`s (1: key, 2: value) whose key has `key_prefix`.
+
+        Each result has the entry, the key and the stored value. Keys must be below 128 bytes.
+        """
+        pattern = re.compile(rb"\x0a([\x00-\x7f])" + re.escape(key_prefix))
+        for index, matches in itertools.groupby(
+            pattern.finditer(self.content), lambda each: bisect.bisect(self.offsets, each.end()) - 1
+        ):
+            for (_, record), match in itertools.product(self.iter_records([index]), matches):
+                key_end = match.end(1) + match[1][0]
+                if bytes(self.content[key_end : key_end + 1]) == b"\x12":
+                    size, start = _decode_varint(self.content, key_end + 1)
+                    key = bytes(self.content[match.end(1) : key_end])
+                    yield record, key, bytes(self.content[start : start + size])
+
     def iter_records(self, indices: Iterable[int]) -> Iterator[tuple[int, Record]]:
         """Yield each of the frame `indices` that has a valid record, with that record."""
         for index in indices:

@@ -8,6 +8,7 @@ from typing import NamedTuple
 from msgspec import UNSET
 from msgspec.structs import replace
 
+from fedspectra.coordinator.bank_directives import read_logged_records
 from fedspectra.coordinator.config import ReplicaConfig
 from fedspectra.coordinator.etcd.gateway import EtcdError
 from fedspectra.coordinator.etcd.membership import read_history_id
@@ -196,6 +197,8 @@ async def _read_database(
         if signed := await read_configuration(gateway):
             config.configuration.adopt_record(signed)
         state, _ = await read_operator_state(gateway)
+        wal_directory = database_path.parent.parent / "wal"
+        state = replace(state, directives=await read_logged_records(gateway, wal_directory))
         points = tuple(map(create_restore_point, await read_past_heads(gateway)))
         history_id = await read_history_id(gateway)
     return Checkpoint(points=points, state=state, history_id=history_id) if points else None
