@@ -12,6 +12,7 @@ import pytest
 from fedspectra.coordinator import server as replica_server
 from fedspectra.coordinator.api import context, limits, replies, updates
 from fedspectra.coordinator.api.application import Application
+from fedspectra.coordinator.concurrency import MemoryBudget
 from fedspectra.coordinator.http import server, worker_pool
 from fedspectra.coordinator.http.messages import LARGE_REPLY_BYTES, Response
 from fedspectra.coordinator.storage import chain
@@ -134,6 +135,7 @@ def test_distinct_replies_have_a_budget_that_the_latest_model_bypasses(monkeypat
     with pytest.raises(RejectedError, match="a has large replies left"):
         create_reply(tracker, "a", contents[1])
     started.append(create_reply(tracker, "b", contents[1]))
+    monkeypatch.setattr(replies, "_OVERFLOW_BYTES", 0)
     with pytest.raises(UnavailableError):
         create_reply(tracker, "c", contents[2])
     started += [create_reply(tracker, "a", content, content) for content in contents[2:]]
@@ -146,23 +148,55 @@ def test_distinct_replies_have_a_budget_that_the_latest_model_bypasses(monkeypat
     assert tracker.byte_count == 0
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="four slow readers of different files fill the reply budget, so other banks get 503",
-)
-def test_four_slow_readers_do_not_block_the_large_reply_of_another_bank(monkeypatch):
-    party_budget_bytes = 2 * LARGE_REPLY_BYTES
-    budget_bytes = replies.REPLY_BUDGET_BYTES * party_budget_bytes // replies._PARTY_BUDGET_BYTES
-    monkeypatch.setattr(replies, "REPLY_BUDGET_BYTES", budget_bytes)
-    monkeypatch.setattr(replies, "_PARTY_BUDGET_BYTES", party_budget_bytes)
-    tracker, refused_banks = replies.ReplyTracker(lambda _: None), []
-    for bank in "abcde":
-        try:
-            create_reply(tracker, bank, bank.encode() * party_budget_bytes)
-        except UnavailableError:
-            refused_banks.append(bank)
-    assert "e" not in refused_banks
+@pytest.mark.parametrize("slow_count", [4, 6, 20])
+def test_slow_readers_do_not_block_the_large_reply_of_another_bank(monkeypatch, slow_count):
+    byte_count, clock = 2 * LARGE_REPLY_BYTES, SimpleNamespace(now=0)
+    for name in ("REPLY_BUDGET_BYTES", "_OVERFLOW_BYTES", "_PARTY_BUDGET_BYTES"):
+        monkeypatch.setattr(replies, name, getattr(replies, name) // 128)
+    monkeypatch.setattr(replies, "time", SimpleNamespace(monotonic=lambda: clock.now))
+    tracker, slow_requests, served_times = replies.ReplyTracker(lambda _: None), {}, []
+    for clock.now in range(300):
+        for index in range(slow_count):  # They never finish, and ask again after an abort.
+            if index not in slow_requests or slow_requests[index].is_aborted:
+                with contextlib.suppress(UnavailableError):
+                    content = bytes([index]) * byte_count
+                    slow_requests[index], _ = create_reply(tracker, f"slow-{index}", content)
+        assert tracker.byte_count <= 2 * replies.REPLY_BUDGET_BYTES
+        with contextlib.suppress(UnavailableError):
+            create_reply(tracker, "fast", b"f" * byte_count)[1].on_finish()
+            served_times.append(clock.now)
+    first_time = {4: 0, 6: 10, 20: 80}[slow_count]
+    assert served_times == [*range(first_time, 300)]
+    assert not any(slow_requests[index].is_aborted for index in range(4))
+
+
+async def test_temporary_files_have_a_bound_per_bank_and_in_total(cluster):
+    bodies = {bank: encode_update(bank, 0, UPDATE) for bank in "abc"}
+    api, length = cluster.application._context, len(bodies["a"])
+    api.spool_budget = MemoryBudget(2 * length)
+    api.bank_spool_budgets = {bank: MemoryBudget(length) for bank in bodies}
+    head = f"POST /v1/updates HTTP/1.1\r\nContent-Length: {length}\r\nExpect: 100-continue"
+    admitted_banks, writers, tasks = [], {}, []
+
+    async def start_upload(bank):
+        reader, writer = await send_head(cluster, bank, head)
+        await reader.readuntil(b"100 Continue\r\n\r\n")
+        admitted_banks.append(bank)
+        writers[bank] = writer
+
+    for bank in "aabc":
+        tasks.append(asyncio.create_task(start_upload(bank)))
+        budgets = api.spool_budget, api.bank_spool_budgets["a"]
+        await wait_until(
+            lambda: len(admitted_banks) + sum(len(i._waiters) for i in budgets) == len(tasks)  # noqa: B023
+        )
+    assert admitted_banks == ["a", "b"]
+
+    writers["b"].write(bodies["b"])
+    await tasks[3]
+    writers["a"].transport.abort()
+    await tasks[1]
+    assert admitted_banks == ["a", "b", "c", "a"]
 
 
 async def test_mailbox_items_and_searched_manifests_cost_tokens(tmp_path, monkeypatch):

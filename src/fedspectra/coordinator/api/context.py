@@ -2,7 +2,7 @@
 
 import functools
 import re
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Awaitable, Callable
 from typing import NamedTuple
 
@@ -14,11 +14,15 @@ from fedspectra.pki.role import Role
 from fedspectra.pki.signing import HeaderSigner
 from fedspectra.protocol.errors import UnavailableError
 from fedspectra.protocol.keys import KeySet
+from fedspectra.protocol.limits import MAX_MODEL_BYTES
 from fedspectra.protocol.wire import SignedHeader
 
 MONITORING_ROLES: tuple[Role, ...] = ("operator", "observer")
 ALL_ROLES: tuple[Role, ...] = ("bank", "replica", *MONITORING_ROLES)
 UPLOAD_BUDGET_BYTES = 128 << 20
+_SPOOL_BUDGET_BYTES = 4 << 30
+_BANK_SPOOL_BUDGET_BYTES = 2 * MAX_MODEL_BYTES
+"""The uploads' temporary files, of all banks and of each. The second exceeds any valid body."""
 
 
 class ApiContext:
@@ -27,6 +31,10 @@ class ApiContext:
     def __init__(self, replica: Replica) -> None:
         self.replica = replica
         self.upload_budget = MemoryBudget(UPLOAD_BUDGET_BYTES)
+        self.spool_budget = MemoryBudget(_SPOOL_BUDGET_BYTES)
+        self.bank_spool_budgets = defaultdict[str, MemoryBudget](
+            functools.partial(MemoryBudget, _BANK_SPOOL_BUDGET_BYTES)
+        )
         self.dashboard_budget = TimeBudget()
         self.response_counts: Counter[int] = Counter()
         self._signer: tuple[KeySet, HeaderSigner] | None = None

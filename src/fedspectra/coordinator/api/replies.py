@@ -1,6 +1,7 @@
 """Bounds the memory of the large replies that banks and observers are reading."""
 
 import asyncio
+import time
 from collections import defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -13,8 +14,13 @@ from fedspectra.protocol.limits import MAX_CONCURRENT_REQUESTS
 from fedspectra.protocol.wire import RejectedError
 
 REPLY_BUDGET_BYTES = 256 << 20
-"""No further content is admitted from this size on, apart from the latest model. Beyond twice this
-size, the readers of the oldest content lose their connections."""
+"""The oldest content up to this size may be read at any speed. Beyond twice this size, which only
+latest models reach, the readers of the oldest content lose their connections."""
+_OVERFLOW_BYTES = REPLY_BUDGET_BYTES // 2
+"""For later content. If this is full too, a new reply displaces content that has expired."""
+_OVERFLOW_PERIOD = 10.0
+_EXCLUSION_PERIOD = 600.0
+"""A party whose reply was displaced gets no overflow for so many seconds."""
 _PARTY_BUDGET_BYTES = REPLY_BUDGET_BYTES // 4
 _CHECK_INTERVAL = 0.5
 
@@ -22,6 +28,7 @@ _CHECK_INTERVAL = 0.5
 @dataclass(eq=False, slots=True)
 class _SharedPart:
     content: bytes
+    expires_at: float
     reader_count: int = 0
 
 
@@ -38,6 +45,8 @@ class ReplyTracker:
         """Oldest first."""
         self._replies: defaultdict[str, dict[Request, list[_SharedPart]]] = defaultdict(dict)
         """By the key digest of their reader."""
+        self._exclusion_ends: dict[str, float] = {}
+        """By key digest, in monotonic time."""
 
     def start_reply(self, request: Request, response: Response, latest_model: bytes) -> None:
         """Count `response` until it is sent, or raise if that would exceed a limit."""
@@ -52,7 +61,9 @@ class ReplyTracker:
             held_parts = {part for each in replies.values() for part in each}
             if sum(len(each.content) for each in held_parts) >= _PARTY_BUDGET_BYTES:
                 raise RejectedError("rate_limited", f"{name} has large replies left to read")
-            if self.byte_count >= REPLY_BUDGET_BYTES:
+            if self.byte_count >= REPLY_BUDGET_BYTES and not self._free_overflow(
+                request, {*large_parts, self._find_part(latest_model, latest_model)}
+            ):
                 raise UnavailableError(f"replies of {self.byte_count} bytes are in progress")
         for part in large_parts:
             if not part.reader_count:
@@ -73,10 +84,30 @@ class ReplyTracker:
         totals = accumulate(len(part.content) for part in reversed(self._parts))
         kept_count = sum(total <= 2 * REPLY_BUDGET_BYTES for total in totals)
         excess_parts = set(self._parts[: -max(kept_count, 1)])
-        for replies in self._replies.values():
-            for request, parts in replies.items():
-                if not (excess_parts.isdisjoint(parts) and self._has_access(request)):
-                    request.abort_connection()
+        for request, parts in self._list_replies():
+            if not (excess_parts.isdisjoint(parts) and self._has_access(request)):
+                self._abort_reply(request)
+
+    def _free_overflow(self, request: Request, kept_parts: set[_SharedPart]) -> bool:
+        """Return whether `request` may use the overflow, after displacing its slow readers."""
+        now, max_bytes = time.monotonic(), REPLY_BUDGET_BYTES + _OVERFLOW_BYTES
+        if now < self._exclusion_ends.get(request.identity.key_digest, now):
+            return False
+        offsets = accumulate((len(part.content) for part in self._parts), initial=0)
+        for offset, part in [*zip(offsets, self._parts, strict=False)]:
+            is_expired = offset >= REPLY_BUDGET_BYTES and part.expires_at <= now
+            if self.byte_count >= max_bytes and is_expired and part not in kept_parts:
+                for reader in (each for each, parts in self._list_replies() if part in parts):
+                    self._exclusion_ends[reader.identity.key_digest] = now + _EXCLUSION_PERIOD
+                    self._abort_reply(reader)
+        return self.byte_count < max_bytes
+
+    def _list_replies(self) -> list[tuple[Request, list[_SharedPart]]]:
+        return [item for replies in self._replies.values() for item in replies.items()]
+
+    def _abort_reply(self, request: Request) -> None:
+        request.abort_connection()
+        self._finish_reply(request)
 
     def _has_access(self, request: Request) -> bool:
         try:
@@ -89,10 +120,11 @@ class ReplyTracker:
         for part in self._parts:
             if part.content == content:
                 return part
-        return _SharedPart(latest_model if content == latest_model else content)
+        expires_at = time.monotonic() + _OVERFLOW_PERIOD
+        return _SharedPart(latest_model if content == latest_model else content, expires_at)
 
     def _finish_reply(self, request: Request) -> None:
-        for part in self._replies[request.identity.key_digest].pop(request):
+        for part in self._replies[request.identity.key_digest].pop(request, ()):
             part.reader_count -= 1
             if not part.reader_count:
                 self.byte_count -= len(part.content)

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import time
+from collections.abc import AsyncIterator
 from functools import partial
 
 from fedspectra.coordinator.api.context import UPLOAD_BUDGET_BYTES, ApiContext, RouteTable
@@ -73,13 +74,11 @@ async def _receive_update(context: ApiContext, request: Request) -> Response:
     if (length := request.content_length) > _get_max_length(context):
         await replica.synchronize()  # The update may be of a model that this replica lacks yet.
     request.check_length(max_bytes := _get_max_length(context))
-    if length > _MAX_UNSPOOLED_BYTES:
-        try:
-            await request.spool_body(replica.store.disk.staging_directory)
-        finally:
-            replica.load.uploads.finish_transfer(client_id)
-    # While a request waits for memory, TCP flow control holds its body at the client.
-    async with context.upload_budget.reserve(min(length, _MAX_RESERVED_BYTES)):
+    # While a request waits for a budget, TCP flow control holds its body at the client.
+    async with (
+        _spool_large_body(context, request),
+        context.upload_budget.reserve(min(length, _MAX_RESERVED_BYTES)),
+    ):
         validate_body = partial(
             validation.validate_update,
             layout=replica.chain.latest.layout,
@@ -105,6 +104,21 @@ async def _receive_update(context: ApiContext, request: Request) -> Response:
                 f"round {replica.state.round} cannot use this untrained update yet; send it again"
             ) from error
         raise
+
+
+@contextlib.asynccontextmanager
+async def _spool_large_body(context: ApiContext, request: Request) -> AsyncIterator[None]:
+    """Receive a large body into a temporary file, which counts toward the budgets in the block."""
+    replica, client_id = context.replica, request.identity.name
+    async with contextlib.AsyncExitStack() as stack:
+        if request.content_length > _MAX_UNSPOOLED_BYTES:
+            try:
+                for budget in (context.bank_spool_budgets[client_id], context.spool_budget):
+                    await stack.enter_async_context(budget.reserve(request.content_length))
+                await request.spool_body(replica.store.disk.staging_directory)
+            finally:
+                replica.load.uploads.finish_transfer(client_id)
+        yield
 
 
 async def _read_base_layout(

@@ -121,7 +121,9 @@ class LocalConnection:
 
     async def receive_body(self, parse: BodyParser[Any] | None) -> list[bytes]:
         if self._spool:
-            return [await self._spool.read_body()]
+            body = await self._spool.read_body()
+            self.delete_spool()
+            return [body]
         async with self._limit_upload_time():
             return await read_chunks(self._content, _UPLOAD_INACTIVITY_TIMEOUT)
 
