@@ -74,4 +74,3 @@ The other runs took about 50 s, and the stopped one left no log. The measurement
 - The limit of 7 s was not approached. The replicas used 110 s of CPU during the start and its rounds, and the busiest 40 s on its one event loop, mostly in TLS and HTTP.
 - The window's cap of 4 MiB allows about 50 MB/s per replica at a round trip of 80 ms.
 - A pair's counts wait for that pair's history, since an item that overtakes it would count as a loss.
-- Two replicas that cannot reach each other refuse the prompt items between their banks until that ends.

@@ -38,4 +38,5 @@ The cause of the 80 s is unknown.
 - Banks of release 0.4 cannot ask for admission, so their prompt items pass as before.
 - A bank that reads at another replica than its host has its reply admitted only at the former.
 
-**Tests.** `tests/client/test_mailbox.py`
+**Tests.** `tests/client/test_mailbox.py`. Its expected failure `test_large_prompt_post_waits_for_a_full_link` shows that neither the posts of 0.4 nor those beside
+the updates wait for a full link. It does not show an election.

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 from collections import Counter
+from functools import partial
 
 import msgspec
 import pytest
@@ -98,6 +99,77 @@ async def test_bulk_lane_tries_an_unreachable_replica_once(tmp_path, monkeypatch
             await client.exchange_items([BulkItem(name, prefix + 2 * HISTORY)])
             assert await receive_items(client, 1) == [Item(name, prefix + 2 * HISTORY)]
         assert [each.reads for each in failed_requests if each.reads != "prompt"] == ["nothing"]
+
+
+@pytest.mark.parametrize("is_known_earlier", [True, False])
+async def test_histories_do_not_wait_for_an_unhealthy_replica(
+    tmp_path, monkeypatch, is_known_earlier
+):
+    async with run_clients(tmp_path, monkeypatch) as (cluster, clients):
+        hosts = {name: order_replicas(cluster.addresses, name)[0] for name in NAMES}
+        silent = hosts[recipient := NAMES[0]]
+        client = clients[sender := next(name for name in NAMES if hosts[name] != silent)]
+        post_request, silent_requests = Participant.post_in_background, []
+
+        async def post_or_hang(participant, replica, request):
+            if replica == silent:
+                silent_requests.append(request)
+                await asyncio.Future()
+            return await post_request(participant, replica, request)
+
+        async def report_outage():
+            for replica in cluster.replicas.values():
+                replica.health.is_healthy = lambda name: name != silent.name
+            await client.exchange_items([])
+
+        monkeypatch.setattr(Participant, "post_in_background", post_or_hang)
+        if is_known_earlier:
+            await report_outage()
+        await client.exchange_items([BulkItem(recipient, 2 * HISTORY)])
+        if not is_known_earlier:
+            await wait_until(lambda: silent_requests)
+            await report_outage()
+        assert await receive_items(clients[recipient], 1) == [Item(sender, 2 * HISTORY)]
+        assert len(silent_requests) == (not is_known_earlier)
+
+
+async def test_replicas_that_cannot_reach_each_other_pass_items_on(tmp_path, monkeypatch):
+    async with run_clients(tmp_path, monkeypatch) as (cluster, clients):
+
+        async def refuse_request(*_, **__):
+            raise ConnectionError("injected partition")
+
+        for index, other_index in ((1, 2), (2, 1)):
+            replica, name = cluster.replicas[index], cluster.addresses[other_index].name
+            for pools in (replica.mailbox_router._pools, replica.load._pools):
+                monkeypatch.setattr(pools[name], "send_request", refuse_request)
+            await wait_until(partial(replica.load.is_silent, name, 1.0))
+        for client in clients.values():
+            await client.exchange_items([Item(name, b"counts") for name in NAMES])
+            assert not client.list_waiting_recipients()
+        for client in clients.values():
+            assert sorted(item.bank for item in await receive_items(client, len(NAMES))) == NAMES
+
+
+async def post_as_release_0_4(cluster, sender, *items):
+    body = msgspec.msgpack.encode(MailboxRequest(items=[*items]))
+    return (await cluster.request_replica(0, sender, "POST", MAILBOX_PATH, body)).status
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="release 0.4 cannot post a refused item again, so a full queue drops it",
+)
+async def test_full_queue_keeps_the_item_of_release_0_4(tmp_path, monkeypatch):
+    monkeypatch.setattr(mailbox_module, "PROMPT_CAPACITY_BYTES", 25 * len(HISTORY))
+    async with run_clients(tmp_path, monkeypatch) as (cluster, clients):
+        (sender, recipient), contents = NAMES[:2], [HISTORY, b"later"]
+        statuses = [
+            await post_as_release_0_4(cluster, sender, Item(recipient, i)) for i in contents
+        ]
+        items = await receive_items(clients[recipient], 1)
+    assert len(items) == statuses.count(200)
 
 
 async def test_refused_items_wait_in_order_and_are_not_uploaded_in_vain(tmp_path, monkeypatch):
@@ -196,3 +268,28 @@ async def test_large_prompt_post_is_repeated_only_after_another_admission(tmp_pa
         post_indices = [index for index, each in enumerate(requests) if each[0] == "POST"]
         assert len(post_indices) >= 2
         assert all(requests[index - 1] == ("GET", requests[index][1]) for index in post_indices)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="such posts ignore the link's other traffic, so a burst of them can cause an election",
+)
+@pytest.mark.parametrize("burst", ["release_0_4", "beside_updates"])
+async def test_large_prompt_post_waits_for_a_full_link(tmp_path, monkeypatch, burst):
+    async with run_clients(tmp_path, monkeypatch) as (cluster, clients):
+        replicas, item = cluster.replicas.values(), Item(NAMES[1], HISTORY)
+        windows = [window for i in replicas for window in (i.load.prompt_uploads, i.load.uploads)]
+        for window in windows:  # A probe must not end an unconfirmed transfer.
+            monkeypatch.setattr(window, "observe_link", lambda *_, **__: None)
+        is_release_0_4 = burst == "release_0_4"
+        async with fill_windows(windows if is_release_0_4 else windows[1::2]):
+            post = asyncio.create_task(
+                post_as_release_0_4(cluster, NAMES[0], item)
+                if is_release_0_4
+                else clients[NAMES[0]].exchange_items([item])
+            )
+            await wait_until(lambda: post.done() or any(each.waiters for each in windows))
+            is_waiting = not post.done()
+        await post
+    assert is_waiting

@@ -1,11 +1,16 @@
 import asyncio
+from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import msgspec
 import pytest
 
 from fedspectra.coordinator import mailbox as mailbox_module
+from fedspectra.coordinator.api.context import ApiContext
+from fedspectra.coordinator.api.mailbox import post_forwarded_items
 from fedspectra.coordinator.mailbox import EXPIRY_SECONDS, Mailbox
 from fedspectra.coordinator.mailbox_forwarding import PEER_MAILBOX_PATH, PEER_MEMBERS_PATH
+from fedspectra.protocol.errors import UnavailableError
 from fedspectra.protocol.kit import Enrollment
 from fedspectra.protocol.mailbox import (
     MAILBOX_PATH,
@@ -217,3 +222,16 @@ async def test_every_replica_reaches_every_queue_and_note_also_after_a_failure(t
         await cluster.revoke(names[0])
         await cluster.replicas[1].synchronize()
         assert (await cluster.request_replica(1, names[0], "POST", MAILBOX_PATH, b"")).status == 403
+
+
+async def test_starting_replica_refuses_a_forwarded_request(tmp_path, monkeypatch):
+    async with run_cluster(tmp_path, {"a": 1}) as cluster:
+        replica = cluster.replicas[0]
+        body = msgspec.msgpack.encode([("a", msgspec.msgpack.encode(MailboxRequest()))])
+        with monkeypatch.context() as patch:
+            patch.setattr(replica, "is_caught_up", False)
+            with pytest.raises(UnavailableError):
+                await post_forwarded_items(
+                    ApiContext(replica), SimpleNamespace(read_body=AsyncMock(return_value=body))
+                )
+        assert "a" not in replica.mailbox_router.mailbox

@@ -85,6 +85,10 @@ class MailboxClient:
         """One writer at a time, so that a replica has a request per bank to admit, at most."""
         self._retry_times: dict[ReplicaAddress, float] = {}
         """By failed replica: the monotonic time from which the writers prefer it again."""
+        self._unhealthy_names: list[str] = []
+        """The replicas that the latest reply in the prompt lane has named."""
+        self._interrupts: dict[str, asyncio.Timeout] = {}
+        """Ends the attempt in progress, by its replica's name."""
         self.cursor = self._bulk_cursor = MailboxCursor()
         self._unposted = _UnpostedItems()
         self._unposted_bulk = defaultdict[ReplicaAddress, _UnpostedItems](_UnpostedItems)
@@ -183,6 +187,10 @@ class MailboxClient:
         self.is_starting |= has_members or reply.has_bulk
         self.event_count += has_members or bool(reply.items)
         self.cursor = reply.cursor
+        for name in {*reply.unhealthy_replicas}.difference(self._unhealthy_names):
+            if interrupt := self._interrupts.pop(name, None):
+                interrupt.reschedule(0)
+        self._unhealthy_names = reply.unhealthy_replicas
         self._replies.append(reply)
         if reply.has_bulk and not (self.is_reading or self._is_closed):
             self._tasks[None] = self._task_group.create_task(self._read_bulk_lane())
@@ -227,14 +235,22 @@ class MailboxClient:
         name, failures, now = self._participant.client_id, {}, time.monotonic()
         for replica in sorted(
             self._participant.list_replicas(name),
-            key=lambda each: (max(self._retry_times.get(each, now), now), each != first),
+            key=lambda each: (
+                each.name in self._unhealthy_names,
+                max(self._retry_times.get(each, now), now),
+                each != first,
+            ),
         ):
             try:
-                await self._post_batches(unposted, replica)
+                async with asyncio.timeout(None) as self._interrupts[replica.name]:
+                    await self._post_batches(unposted, replica)
                 return
             except _REQUEST_ERRORS as error:
-                failures[replica.name] = str(error)
-                self._retry_times[replica] = time.monotonic() + _FAILURE_PERIOD
+                failures[replica.name] = str(error) or "the other replicas report it as unhealthy"
+                if replica.name not in self._unhealthy_names:
+                    self._retry_times[replica] = time.monotonic() + _FAILURE_PERIOD
+            finally:
+                self._interrupts.clear()
         logger.warning("%s: no replica passes histories on: %s", name, failures)
 
     async def _post_batches(self, unposted: _UnpostedItems, replica: ReplicaAddress) -> None:

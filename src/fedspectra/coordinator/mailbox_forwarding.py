@@ -9,6 +9,7 @@ import contextlib
 import time
 from collections import defaultdict, deque
 from collections.abc import Callable, Mapping
+from functools import partial
 from typing import NoReturn
 
 import msgspec
@@ -29,6 +30,8 @@ from fedspectra.transport.failover import order_replicas
 
 PEER_MAILBOX_PATH = "/peer/mailbox"
 """Takes a list of `ForwardedRequest`, and returns the encoded replies to the first few or all."""
+PEER_RELAY_PREFIX = "/peer/mailbox-relay/"
+"""Followed by a replica's name, it passes a request on to that one's `PEER_MAILBOX_PATH`."""
 PEER_MEMBERS_PATH = "/peer/mailbox-members"
 """Takes a `MailboxCursor`, and returns the result of `Mailbox.list_new_members`."""
 ForwardedRequest = tuple[ClientId, bytes]
@@ -42,6 +45,8 @@ _LARGE_REQUEST_BYTES = 8 << 10
 _MIN_BATCH_INTERVAL = 0.03
 """Within one site, the batches would otherwise follow each other with a few requests each."""
 _MEMBER_INTERVAL = 1.0
+_SILENCE_GRACE_PERIOD = 0.5
+"""A probe that is late by less may have met a queue, to which a relayed batch would add."""
 _REPLY_DECODER = msgspec.msgpack.Decoder(MailboxReply)
 _Reply = asyncio.Future[MailboxReply | None]
 
@@ -67,6 +72,7 @@ class MailboxRouter:
         self._get_enrollments = get_enrollments
         self._hosts: dict[ClientId, str] = {}
         self._host_conditions: object = None
+        self._unhealthy_names: list[str] = []
         self._queues: defaultdict[tuple[str, bool], _BatchQueue] = defaultdict(_BatchQueue)
         self._senders: set[asyncio.Task[None]] = set()
         self._member_cursors: defaultdict[str, MailboxCursor] = defaultdict(MailboxCursor)
@@ -98,6 +104,8 @@ class MailboxRouter:
             if host == own_host:
                 result = reply or MailboxReply(cursor=request.cursor, note=UNREACHABLE_NOTE)
         result = result or MailboxReply(cursor=request.cursor)
+        if request.reads == "prompt" and self._unhealthy_names:
+            result = msgspec.structs.replace(result, unhealthy_replicas=self._unhealthy_names)
         return msgspec.structs.replace(result, refused=refused) if refused else result
 
     async def run(self) -> NoReturn:
@@ -111,6 +119,16 @@ class MailboxRouter:
                 self.mailbox.add_members(names, applied_enrollments := enrollments)
             self.mailbox.expire_items(time.monotonic())
             await asyncio.sleep(_MEMBER_INTERVAL)
+
+    async def post_to_peer(self, peer: str, path: str, body: bytes) -> bytes | None:
+        """Return the reply of the replica `peer`, or None if it fails or is unknown."""
+        with contextlib.suppress(OSError, KeyError):
+            response = await self._pools[peer].send_request(
+                "POST", path, [body], inactivity_timeout=self._health.load.get_inactivity_timeout()
+            )
+            if response.status == 200:
+                return response.body
+        return None
 
     async def close(self) -> None:
         """Cancel the batches in progress and close the connections."""
@@ -126,6 +144,7 @@ class MailboxRouter:
         healthy_names = [each.name for each in replicas if self._health.is_healthy(each.name)]
         if self._host_conditions != (replicas, healthy_names):
             self._host_conditions, self._hosts = (replicas, healthy_names), {}
+            self._unhealthy_names = [i.name for i in replicas if i.name not in healthy_names]
         hosts = self._hosts
 
         def find_host(name: ClientId) -> str:
@@ -176,7 +195,7 @@ class MailboxRouter:
                 while queue and len(batch) < _MAX_BATCH_LENGTH and byte_count < _MAX_BATCH_BYTES:
                     batch.append(queue.popleft())
                     byte_count += len(batch[-1][0][1])
-                body = await self._post_message(host, PEER_MAILBOX_PATH, [i[0] for i in batch])
+                body = await self._post_batch(host, msgspec.msgpack.encode([i[0] for i in batch]))
                 queue.extendleft(reversed(batch))
                 # After a failure, the later batches would each wait for a timeout too.
                 contents = msgspec.msgpack.decode(body) if body else len(queue) * [None]
@@ -188,23 +207,22 @@ class MailboxRouter:
         finally:
             queue.sender_count -= 1
 
+    async def _post_batch(self, host: str, batch: bytes) -> bytes | None:
+        """Return the reply of `host`. While only the link to it is silent, another peer relays."""
+        is_silent = partial(self._health.load.is_silent, grace_period=_SILENCE_GRACE_PERIOD)
+        relays = [each for each in self._pools if each != host and not is_silent(each)]
+        body = None
+        if not (relays and is_silent(host)):
+            body = await self.post_to_peer(host, PEER_MAILBOX_PATH, batch)
+        for relay in relays:
+            if not body and is_silent(host) and self._health.is_healthy(host):
+                body = await self.post_to_peer(relay, PEER_RELAY_PREFIX + host, batch)
+        return body
+
     async def _fetch_members(self, peer: str) -> list[ClientId]:
-        if not (
-            body := await self._post_message(peer, PEER_MEMBERS_PATH, self._member_cursors[peer])
-        ):
+        cursor = msgspec.msgpack.encode(self._member_cursors[peer])
+        if not (body := await self.post_to_peer(peer, PEER_MEMBERS_PATH, cursor)):
             return []
         reply = msgspec.msgpack.decode(body, type=tuple[MailboxCursor, list[ClientId]])
         self._member_cursors[peer], names = reply
         return names
-
-    async def _post_message(self, peer: str, path: str, message: object) -> bytes | None:
-        with contextlib.suppress(OSError):
-            response = await self._pools[peer].send_request(
-                "POST",
-                path,
-                [msgspec.msgpack.encode(message)],
-                inactivity_timeout=self._health.load.get_inactivity_timeout(),
-            )
-            if response.status == 200:
-                return response.body
-        return None

@@ -93,6 +93,8 @@ class MailboxReply(Message, frozen=True, kw_only=True, omit_defaults=True):
     """The recipients whose items were not taken, and must be posted again later."""
     has_bulk: bool = False
     """Tells a reader of the prompt lane that items wait in the bulk lane."""
+    unhealthy_replicas: list[str] = []
+    """Tells a reader of the prompt lane which replicas are no hosts at present."""
 
     def decode_members(self) -> dict[ClientId, tuple[str, ...]]:
         """Return the codes of all members in this reply."""

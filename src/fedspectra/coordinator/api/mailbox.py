@@ -12,6 +12,7 @@ from fedspectra.coordinator.load.window import TransferWindow
 from fedspectra.coordinator.mailbox_forwarding import (
     PEER_MAILBOX_PATH,
     PEER_MEMBERS_PATH,
+    PEER_RELAY_PREFIX,
     ForwardedRequest,
 )
 from fedspectra.coordinator.work import charge_tokens
@@ -89,6 +90,15 @@ async def post_forwarded_items(context: ApiContext, request: Request) -> Respons
         replies.append(_encode_reply(bank, message, reply))
         byte_count += len(replies[-1])
     return Response([msgspec.msgpack.encode(replies)])
+
+
+@ROUTES.add_route("POST", f"{PEER_RELAY_PREFIX}(?P<host>[^/]+)", "replica")
+async def relay_forwarded_items(context: ApiContext, request: Request) -> Response:
+    router, host = context.replica.mailbox_router, request.path_parameters["host"]
+    body = await request.read_body(2 * MAX_MAILBOX_REQUEST_BYTES)
+    if (reply := await router.post_to_peer(host, PEER_MAILBOX_PATH, body)) is None:
+        raise UnavailableError(f"the mailbox of replica {host} does not answer")
+    return Response([reply])
 
 
 @ROUTES.add_route("POST", PEER_MEMBERS_PATH, "replica")
