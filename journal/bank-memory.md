@@ -69,5 +69,5 @@ An earlier run in 32 GiB had a pass of 68 s, parts of 1.1 s (slowest 3.9), and p
 - **A repair in 32 GiB.** The scorer stops preparing versions, but keeps a table that it has begun. In the earlier run, the 30 s around the first repair read 59 GB.
 - **The store.** Only `timestamp` and the features could be narrower, by 2.4 and 2.6 GB. Either would round stored values, and so change the detection of copies or the scores. Neither was built.
 - **External nodes.** Each costs 234 bytes. The generator of `benchmarks.full_size` gives a bank of 40M accounts 68M of them and 573M rows. That bank was counted, but not run.
-- **The stream's fit** holds its sample twice, in row order and in time order, with about 100 bytes of features per row. It is most of a small bank's peak. Halving the sample would change detection.
+- **The stream's fit** was most of a small bank's peak in these runs. It has since been [halved](bugs/stream-fit-held-its-sample-twice.md).
 - **The daily reread** for erasure writes a second store while the first is in use. It was not run under a limit, and cannot fit this one.

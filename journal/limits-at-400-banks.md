@@ -22,7 +22,7 @@ Rounds were 100 s apart, and parts 300 s. One bank in twenty had a fault of its 
 ## What broke
 
 - **Memory at the first part.** Every client fits its stream's baseline then, which took each from 0.6 to 2.3 GiB at once. The plan had allowed for the steady state alone, so the machines thrashed
-  for six minutes, and a round took 240 s. The peak is now [a fifth lower](bank-memory.md), and the second run had fewer rows. It remains a known issue.
+  for six minutes, and a round took 240 s. The second run had fewer rows, and a peak that was [a fifth lower](bank-memory.md). It has since been [halved](bugs/stream-fit-held-its-sample-twice.md).
 - **Elections.** The windows were [too wide before any measurement](wide-area-round.md), and the counts' posts had [no admission](bugs/prompt-lane-cost-etcd-its-leader.md). The second run has both fixes,
   but its largest exchange of counts had 26 MB, where the first one's had 33 MB and retries.
 - **Matching after a restart.** In the first run, 12 of the 120 restarted banks had no further evidence from matching, since they had [missed an append](bugs/restart-misses-an-append.md). In the second,

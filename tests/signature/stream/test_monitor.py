@@ -1,4 +1,5 @@
 import itertools
+import tracemalloc
 
 import msgspec
 import numpy as np
@@ -9,8 +10,9 @@ from fedspectra.graph.build import build_graph
 from fedspectra.signature.stream.monitor import StreamMonitor
 from fedspectra.signature.stream.reader import ReadPlan, RowReader
 from fedspectra.signature.stream.report import StreamReport
+from fedspectra.signature.stream.revisions import RowLedger
 from tests.support.graph.copies import find_copies
-from tests.support.signature.stream.feeds import HISTORY_END
+from tests.support.signature.stream.feeds import HISTORY_END, create_feed
 
 ACCOUNTS = pl.DataFrame({"account_id": range(20)})
 
@@ -53,3 +55,28 @@ def test_degenerate_feed_gives_a_valid_report(seed):
         monitor = StreamMonitor.resume(monitor.state, graph, stop, ())
     report = StreamReport(intervals=tuple(intervals), feed=monitor.describe_feed(HISTORY_END))
     assert msgspec.json.decode(msgspec.json.encode(report), type=StreamReport) == report
+
+
+def test_fit_does_not_depend_on_the_chunk_size(monkeypatch):
+    transfers = create_feed().transfers.filter(step=0).drop("step")[:40_000]
+    transfers = pl.concat([transfers, transfers[::50]]).with_row_index("transfer_id")
+    graph, states = build_graph(pl.DataFrame({"account_id": range(3000)}), transfers), []
+    for row_count in (len(transfers), 777):
+        monkeypatch.setattr("fedspectra.signature.stream.rows._CHUNK_ROW_COUNT", row_count)
+        states.append(StreamMonitor.fit(graph, graph.row_count, ())[0].state)
+    assert states[0].history.tobytes() == states[1].history.tobytes()
+
+
+def test_fit_needs_under_200_bytes_per_row_beside_its_index():
+    transfers = create_feed(rows_per_slot=600).transfers.filter(step=0).drop("step")
+    transfers = transfers.with_row_index("transfer_id").with_columns(end_to_end_id="transfer_id")
+    graph = build_graph(pl.DataFrame({"account_id": range(3000)}), transfers)
+    StreamMonitor.fit(graph, 10_000, ())  # It loads the kernels.
+    tracemalloc.start()
+    try:
+        monitor, _ = StreamMonitor.fit(graph, graph.row_count, ())
+        RowLedger.create(graph, graph.row_count, monitor.state)
+        retained_bytes, peak_bytes = tracemalloc.get_traced_memory()
+    finally:
+        tracemalloc.stop()
+    assert (peak_bytes - retained_bytes) / graph.row_count < 200

@@ -8,6 +8,7 @@ from typing import Self
 import numpy as np
 from msgspec.structs import replace
 
+from fedspectra.arrays import Float64Array
 from fedspectra.detection.incidents import get_open_incident
 from fedspectra.detection.stream_statistics import SILENT_ACCOUNTS
 from fedspectra.graph.version import Graph
@@ -18,7 +19,7 @@ from fedspectra.signature.feed.schedule import NO_OBSERVATION, FeedObservation
 from fedspectra.signature.stream.arrivals import Arrivals, Batch
 from fedspectra.signature.stream.baseline import MIN_HISTORY_SLOT_COUNT, find_healthy_slots
 from fedspectra.signature.stream.measures import STATISTICS
-from fedspectra.signature.stream.reader import History, ReadPlan, RowReader, UnscoredRows
+from fedspectra.signature.stream.reader import ReadPlan, RowReader, UnscoredRows
 from fedspectra.signature.stream.report import (
     create_empty_interval,
     create_intervals,
@@ -84,17 +85,19 @@ class StreamMonitor:
         deviations = state.baseline.standardize(
             summaries[-WARM_UP_SLOT_COUNT:], state.stratum_means
         )
-        edges = history.rows.slots.edges[-WARM_UP_SLOT_COUNT - 1 :]
+        edges, timestamps, end = history.rows.slots.edges, history.timestamps, history.end
+        later_rows = history.later_rows
+        del history
         alarms = incident.evidence if (incident := get_open_incident(incidents)) else {}
         # No round has shown whether other banks had the same event, and dates hide a surge.
         is_unconfirmed = [each.has_common_mode and each.name not in alarms for each in STATISTICS]
         deviations.values[:, is_unconfirmed] = np.nan
-        intervals = create_intervals(edges, deviations, 1.0, 1, alarms)
+        intervals = create_intervals(edges[-WARM_UP_SLOT_COUNT - 1 :], deviations, 1.0, 1, alarms)
         if earlier:
             state.continue_feed(earlier)
         monitor = cls(state, reader)
-        monitor._fit_activity(history, incidents)
-        monitor._restore_unscored(graph, stop, history.later_rows)
+        monitor._fit_activity(timestamps, edges, end, incidents)
+        monitor._restore_unscored(graph, stop, later_rows)
         return monitor, intervals
 
     @classmethod
@@ -113,8 +116,12 @@ class StreamMonitor:
         )
         monitor = cls(state, reader)
         if history:
-            monitor._fit_activity(history, incidents)
-        later_rows = history.later_rows if history else monitor._find_later_rows(graph, stop)
+            edges, timestamps, end = history.rows.slots.edges, history.timestamps, history.end
+            later_rows = history.later_rows
+            del history
+            monitor._fit_activity(timestamps, edges, end, incidents)
+        else:
+            later_rows = monitor._find_later_rows(graph, stop)
         monitor._restore_unscored(graph, stop, later_rows)
         # The stored panel lacks the keys of the accounts that had left the files.
         panel, incident = state.profile.panel, get_open_incident(incidents)
@@ -227,17 +234,25 @@ class StreamMonitor:
             closed_hours=state.profile.closed_hours.list_ranges(),
         )
 
-    def _fit_activity(self, history: History, incidents: Sequence[Incident]) -> None:
-        """Learn from `history` when rows occur. The gaps during `incidents` are not routine."""
-        edges, is_date_only = history.rows.slots.edges, self.state.plan.is_date_only
-        times = self._reader.estimate_times(history.sample, history.end).times
+    def _fit_activity(
+        self,
+        timestamps: Float64Array,
+        edges: Float64Array,
+        end: float,
+        incidents: Sequence[Incident],
+    ) -> None:
+        """Learn when rows occur from a `History` with these `timestamps`, slot `edges` and `end`.
+
+        The gaps during `incidents` are not routine.
+        """
+        plan = self.state.plan
         faulty_edges = edges[1:][~find_healthy_slots(edges[:-1], edges[1:], incidents)]
-        times = np.append(times.clip(edges[0], history.end), faulty_edges)
-        self.state.timing.activity = RowActivity.fit(times, is_date_only)
+        times = np.append(plan.estimate_times(timestamps, end).clip(edges[0], end), faulty_edges)
+        self.state.timing.activity = RowActivity.fit(times, plan.is_date_only)
 
     def _find_later_rows(self, graph: Graph, stop: int) -> UnscoredRows:
         """Return the sampled rows before `stop` that are later than the scored slots."""
-        sample = draw_sample(graph, 0, stop, self.state.plan.stride)
+        sample = draw_sample(graph, 0, stop, self.state.plan.stride, ("timestamp",))
         rows = self._reader.estimate_times(sample, self.state.clock.time)
         return rows.select_rows(rows.times > self.state.clock.time)
 

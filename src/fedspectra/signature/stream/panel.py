@@ -1,6 +1,7 @@
 """The slices of a bank's traffic that have rows regularly: busy accounts, counterparties, rails."""
 
 import math
+from collections.abc import Iterator
 from functools import lru_cache
 from typing import NamedTuple, Self
 
@@ -56,36 +57,36 @@ class Panel(msgspec.Struct, frozen=True):
 
         Return the panel, and the share of each slice's past rate that is expected at any time.
         """
-        used_rows = np.flatnonzero(is_healthy & history.is_routine)
+        is_used = is_healthy & history.is_routine
         min_count = max(
             PARAMETERS.min_slice_row_count, PARAMETERS.min_slice_rows_per_slot * history.slots.count
         )
-        all_keys, candidates = _list_slice_keys(history), []
-        for column, column_keys in enumerate(all_keys):
+        candidates = []
+        for column, column_keys in enumerate(_iter_slice_keys(history)):
             if column < len(OWN_ACCOUNTS):
-                is_first = history.is_own[used_rows, column]
+                is_first = history.is_own[:, column]
                 column_groups = OWN_ACCOUNTS[column], EXTERNAL_ACCOUNTS[column]
             else:
-                is_first = history.is_own[used_rows, 0]
+                is_first = history.is_own[:, 0]
                 column_groups = (CHANNELS, BANKS)[column - len(OWN_ACCOUNTS)]
             for group, mask in zip(column_groups, (is_first, ~is_first), strict=True):
-                keys, counts = np.unique_counts(column_keys[used_rows[mask]])
+                keys, counts = np.unique_counts(column_keys[is_used & mask])
                 factors = _estimate_rate_factors(counts) ** (group < CHANNELS[0])
-                candidates.append((keys, counts, np.full(len(keys), group, np.uint8), factors))
+                columns = keys, counts, np.full(len(keys), group, np.uint8), factors
+                candidates.append([each[counts >= min_count] for each in columns])
         keys, counts, groups, factors = (
             np.concatenate(each) for each in zip(*candidates, strict=True)
         )
-        selected = np.flatnonzero(counts >= min_count)
-        selected = selected[np.argsort(-counts[selected], kind="stable")[:_MAX_SLICE_COUNT]]
-        table = _build_table(keys[selected])
-        opposites = _find_slices(*table, ~keys)
-        reverse_counts = np.bincount(opposites + 1, counts, len(selected) + 1)[1:]
-        is_one_way = reverse_counts < PARAMETERS.max_reverse_share * counts[selected]
+        selected = np.argsort(-counts, kind="stable")[:_MAX_SLICE_COUNT]
+        table, used_count = _build_table(keys[selected]), np.count_nonzero(is_used)
         # A block of test accounts that appeared in the history has no share of its older rows.
-        older_rows = used_rows[: len(used_rows) // 3 + 1]
-        older_slices = np.concatenate([_find_slices(*table, each[older_rows]) for each in all_keys])
-        older_counts = np.bincount(older_slices + 1, minlength=len(selected) + 1)[1:]
-        shares = np.append(np.minimum(counts[selected], 6 * older_counts) / (len(used_rows) + 1), 0)
+        older_rows = np.flatnonzero(is_used)[: used_count // 3 + 1].copy()
+        reverse_counts, older_counts = np.zeros((2, len(selected)), np.int64)
+        for column_keys in _iter_slice_keys(history):
+            reverse_counts += _count_slices(*table, ~column_keys[is_used], len(selected))
+            older_counts += _count_slices(*table, column_keys[older_rows], len(selected))
+        is_one_way = reverse_counts < PARAMETERS.max_reverse_share * counts[selected]
+        shares = np.append(np.minimum(counts[selected], 6 * older_counts) / (used_count + 1), 0)
         # That of `plan`, by which partners are counted, omits closed hours at either end.
         rows_per_slot = max(
             len(history.times) / history.slots.count, plan.rows_per_slot / _MAX_RATE_RATIO
@@ -115,7 +116,7 @@ class Panel(msgspec.Struct, frozen=True):
 
     def find_row_slices(self, rows: Rows) -> NDArray[np.int16]:
         """Return `SliceActivity.slices` of `rows`."""
-        return np.column_stack([*map(self.find_slices, _list_slice_keys(rows))])
+        return np.column_stack([*map(self.find_slices, _iter_slice_keys(rows))])
 
 
 class SliceActivity(NamedTuple):
@@ -234,7 +235,9 @@ def _limit_exposure(
 def _find_presence(rows: Rows, panel: Panel, slices: NDArray[np.int16]) -> BoolArray:
     """Return `[slot, slice]`: whether a current row is in it. `slices` has those of each row."""
     presence = np.zeros((rows.slots.count, len(panel.groups) + 1), np.bool_)
-    presence[rows.slot_indices[rows.is_current, None], slices[rows.is_current]] = True
+    slot_indices = rows.slot_indices[rows.is_current]
+    for column in slices.T:
+        presence[slot_indices, column[rows.is_current]] = True
     return np.ascontiguousarray(presence[:, :-1])
 
 
@@ -250,25 +253,21 @@ def _estimate_rate_factors(counts: NDArray[np.intp]) -> Float64Array:
     return np.asarray(1 - chance_share * np.maximum(1 - counts.mean() / counts, 0))
 
 
-def _list_slice_keys(rows: Rows) -> list[NDArray[np.uint64]]:
-    """Return the keys of each row's sender, receiver, channel and, if it is known, bank.
+def _iter_slice_keys(rows: Rows) -> Iterator[NDArray[np.uint64]]:
+    """Yield the keys of each row's sender, receiver, channel and, if it is known, bank.
 
     The key of an account in one role is the complement of its key in the other.
     """
-    senders, receivers = rows.endpoint_keys.T
-    transfers, channels = rows.transfers, rows.is_own[:, 0] + 2 * rows.is_own[:, 1]
-    if transfers.channel is not None:
-        channels = channels * 256 + transfers.channel
+    yield rows.endpoint_keys[:, 0]
+    yield ~rows.endpoint_keys[:, 1]
+    channels = rows.is_own[:, 0] + np.int16(2) * rows.is_own[:, 1]
     # No account has an id this close to the smallest integer.
-    columns = [senders, ~receivers, mix_codes((channels + -(1 << 63)).view(np.uint64))]
-    if transfers.src_bank is not None and transfers.dst_bank is not None:
-        bank_keys = _hash_bank_codes(rows.bank_codes)
-        columns.append(
-            np.where(
-                rows.is_own[:, 0], bank_keys[transfers.dst_bank], ~bank_keys[transfers.src_bank]
-            )
-        )
-    return columns
+    channel_keys = mix_codes((np.arange(4 * 256) + -(1 << 63)).view(np.uint64))
+    yield channel_keys[channels if rows.channels is None else channels * 256 + rows.channels]
+    if rows.src_banks is not None and rows.dst_banks is not None:
+        bank_keys, is_outbound = _hash_bank_codes(rows.bank_codes), rows.is_own[:, 0]
+        keys = bank_keys[np.where(is_outbound, rows.dst_banks, rows.src_banks)]
+        yield np.invert(keys, out=keys, where=~is_outbound)
 
 
 @lru_cache(maxsize=1024)
@@ -283,6 +282,16 @@ def _build_table(keys: NDArray[np.uint64]) -> tuple[NDArray[np.uint64], NDArray[
         entry = _probe_table(table_keys, slices, key)
         table_keys[entry], slices[entry] = key, index
     return table_keys, slices
+
+
+def _count_slices(
+    table_keys: NDArray[np.uint64],
+    table_slices: NDArray[np.int16],
+    keys: NDArray[np.uint64],
+    slice_count: int,
+) -> NDArray[np.intp]:
+    slices = _find_slices(table_keys, table_slices, keys)
+    return np.bincount(slices[slices >= 0], minlength=slice_count)
 
 
 @compile_kernel

@@ -22,7 +22,6 @@ from fedspectra.signature.stream.panel import Panel, Silence
 from fedspectra.signature.stream.pooling import Pool
 from fedspectra.signature.stream.reader import History, ReadPlan
 from fedspectra.signature.stream.rows import Rows
-from fedspectra.signature.stream.sample import Sample
 from fedspectra.signature.stream.scheduled_rows import find_scheduled_hours
 from fedspectra.signature.stream.slots import HOUR_SECONDS
 from fedspectra.signature.stream.traffic import (
@@ -56,7 +55,7 @@ class Profile(msgspec.Struct, kw_only=True):
 
         Return the profile, and its `describe_slots` of all slots of `history`.
         """
-        rows, amounts, edges = history.rows, history.rows.transfers.amount, np.empty(0)
+        rows, amounts, edges = history.rows, history.rows.amounts, np.empty(0)
         is_healthy_row = is_healthy[rows.slot_indices]
         is_used = is_healthy_row & rows.is_ordinary & rows.has_lookback
         if amounts is not None and is_used.any():
@@ -84,20 +83,19 @@ class Profile(msgspec.Struct, kw_only=True):
             scheduled_hours=find_scheduled_hours(history, is_healthy_row, plan.rows_per_slot),
             closed_hours=closed_hours,
         )
-        features = profile.describe_slots(history.sample, rows, conditions, is_healthy)
+        features = profile.describe_slots(rows, conditions, is_healthy)
         profile.measures = [*filter(None, (each.fit(features) for each in MEASURE_TYPES))]
         return profile, features
 
     def describe_slots(
-        self, sample: Sample, rows: Rows, conditions: Conditions, is_healthy: BoolArray
+        self, rows: Rows, conditions: Conditions, is_healthy: BoolArray
     ) -> SlotFeatures:
-        """Return the features of the next `rows` of `sample`, and advance the shared models."""
+        """Return the features of the next `rows`, and advance the shared models."""
         self.closed_hours = self.closed_hours.remove_open_hours(rows.times)
         traffic = self.traffic.track_traffic(rows)
         amount_classes, is_small = _classify_amounts(rows, self.amount_edges)
         is_in_incident = (rows.slots.edges[1:] > conditions.onset) & bool(conditions.alarms)
         return SlotFeatures(
-            sample=sample,
             rows=rows,
             conditions=conditions,
             is_healthy=is_healthy,
@@ -149,13 +147,13 @@ class Profile(msgspec.Struct, kw_only=True):
         return {each.statistic.name: each.ceiling for each in self.measures if each.ceiling}
 
 
-def _classify_amounts(rows: Rows, edges: Float64Array) -> tuple[NDArray[np.intp], BoolArray]:
+def _classify_amounts(rows: Rows, edges: Float64Array) -> tuple[NDArray[np.int8], BoolArray]:
     """Return each row's class between the amounts `edges`, and whether it is in the lower half.
 
     Without amounts, a hash of the row's accounts selects the half.
     """
-    if rows.transfers.amount is None or not len(edges):
+    if rows.amounts is None or not len(edges):
         is_small = (rows.endpoint_keys[:, 0] ^ rows.endpoint_keys[:, 1]) >> np.uint64(63) == 0
-        return np.zeros(len(is_small), np.intp), is_small
-    classes = edges.searchsorted(np.abs(rows.transfers.amount))
+        return np.zeros(len(is_small), np.int8), is_small
+    classes = edges.searchsorted(np.abs(rows.amounts)).astype(np.int8)
     return classes, classes < AMOUNT_CLASS_COUNT // 2

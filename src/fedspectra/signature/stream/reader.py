@@ -1,25 +1,25 @@
 """Reads ranges of a graph's rows: samples them, cuts them into slots and indexes them."""
 
 import math
-from dataclasses import replace
-from typing import Any, NamedTuple, Self
+from typing import NamedTuple, Self
 
 import numpy as np
 from numpy.typing import NDArray
 
 from fedspectra.arrays import BoolArray, Float64Array, Int64Array
-from fedspectra.graph.transfers import ALL_COLUMNS, ROUTING_COLUMNS
+from fedspectra.graph.transfers import ALL_COLUMNS, ROUTING_COLUMNS, Column
 from fedspectra.graph.version import Graph
 from fedspectra.protocol.evidence import SLOT_SECONDS, SLOTS_PER_DAY
 from fedspectra.signature.stream.arrivals import Batch
 from fedspectra.signature.stream.reloads import remove_copies
-from fedspectra.signature.stream.rows import RowIndex, Rows
+from fedspectra.signature.stream.rows import OrderedRows, RowIndex, Rows, read_ids
 from fedspectra.signature.stream.sample import Sample, draw_sample, read_sample
 from fedspectra.signature.stream.slots import (
     DAY_SECONDS,
     HOUR_SECONDS,
     LATE_SECONDS,
     Clock,
+    SlotAssignment,
     Slots,
     assign_dated_slots,
     assign_timed_slots,
@@ -67,6 +67,12 @@ class ReadPlan(NamedTuple):
         lookback = max(lookback, min(24 * rows_per_slot, MAX_SAMPLE_ROW_COUNT / 2), 100)
         return cls(stride, rows_per_slot, int(lookback), describe_columns(graph))
 
+    def estimate_times(self, timestamps: Float64Array, default_time: float) -> Float64Array:
+        """Return the times of rows with `timestamps`, or `default_time` if they show none."""
+        if self.is_date_only:
+            return np.where(is_calendar_time(timestamps), timestamps, default_time)
+        return estimate_times(timestamps, default_time)
+
     def needs_shorter_lookback(self, graph: Graph, stop: int, frozen_at: float) -> bool:
         """Return whether the rows before `stop` that precede the time `frozen_at` no longer fill
         the lookback, but suffice for the baseline of a shorter one."""
@@ -101,7 +107,8 @@ class UnscoredRows(NamedTuple):
 class History(NamedTuple):
     """The rows of a window up to the end of its scored slots, and the ones after it."""
 
-    sample: Sample
+    timestamps: Float64Array
+    """Those of all its sampled rows, in row order."""
     rows: Rows
     later_rows: UnscoredRows
     end: float
@@ -119,12 +126,9 @@ class RowReader:
 
     def estimate_times(self, sample: Sample, default_time: float) -> UnscoredRows:
         """Return the rows of `sample` with their times, or `default_time` if they show none."""
-        timestamps = sample.transfers.timestamp
-        assert timestamps is not None
-        if self.plan.is_date_only:
-            times = np.where(is_calendar_time(timestamps), timestamps, default_time)
-            return UnscoredRows(sample.transfers.row, times)
-        return UnscoredRows(sample.transfers.row, estimate_times(timestamps, default_time))
+        assert sample.transfers.timestamp is not None
+        times = self.plan.estimate_times(sample.transfers.timestamp, default_time)
+        return UnscoredRows(sample.transfers.row, times)
 
     def read_history(
         self,
@@ -143,47 +147,57 @@ class RowReader:
         """
         if not len(probed_times := probe_times(graph, start, stop)):
             return None
-        sample = self._remove_new_columns(draw_sample(graph, start, stop, self.plan.stride))
+        has_copies, columns = has_reload and self.plan.is_date_only, self._select_columns(graph)
+        sample = draw_sample(
+            graph, start, stop, self.plan.stride, columns if has_copies else ("timestamp",)
+        )
         if not sample.has_sampled_pair.any():
             return None
-        if has_reload and self.plan.is_date_only:
+        if has_copies:
             sample = remove_copies(graph, sample)
         unscored = self.estimate_times(sample, float(np.median(probed_times)))
         times, is_scored = unscored.times, np.ones(len(unscored.times), np.bool_)
-        if self.plan.is_date_only:
-            slots = self._assign_slots(sample, times, None, Batch(math.inf))
-            end = slots.clock.time
-            if clock:
-                # Copies are found by their distance in slots from the next deliveries.
-                offset = (clock.slot_count - slots.clock.slot_count) * SLOT_SECONDS
-                slots = replace(slots, times=slots.times + offset)
-        else:
+        if not self.plan.is_date_only:
             first_time, end = find_history_extent(np.sort(times), SLOT_SECONDS)
             scored_end = end - LATE_SECONDS * (end - first_time > _MIN_SPLIT_HISTORY_SECONDS)
             scored_end = clock.time if clock else scored_end
             is_scored = times <= scored_end
-            if not (sample := sample.select_rows(is_scored)).has_sampled_pair.any():
-                return None
-            first = Clock(min(first_time, scored_end))
-            slots = self._assign_slots(sample, times[is_scored], first, Batch(scored_end))
         later = unscored.select_rows(~is_scored)
-        del unscored, times
-        rows = self.index.add_rows(graph, sample, slots, frozen_at)
-        return History(sample, rows, later, end, read_ids(graph, later.rows))
+        del unscored
+        if not (sample := sample.select_rows(is_scored)).has_sampled_pair.any():
+            return None
+        if self.plan.is_date_only:
+            assignment = self._assign_slots(sample, times, None, Batch(math.inf))
+            end = assignment.slots.clock.time
+            if clock:
+                # Copies are found by their distance in slots from the next deliveries.
+                slot_offset = clock.slot_count - assignment.slots.clock.slot_count
+                assignment.times[:] += slot_offset * SLOT_SECONDS
+        else:
+            times, first = times[is_scored], Clock(min(first_time, scored_end))
+            assignment = self._assign_slots(sample, times, first, Batch(scored_end))
+        del times
+        ordered = OrderedRows.create(graph, sample, assignment, columns)
+        timestamps = sample.transfers.timestamp
+        assert timestamps is not None
+        del sample, assignment
+        rows = self.index.add_rows(graph, ordered, frozen_at)
+        return History(timestamps, rows, later, end, read_ids(graph, later.rows))
 
     def read_batch(
         self, graph: Graph, rows: UnscoredRows, clock: Clock, batch: Batch, frozen_at: float
-    ) -> tuple[Sample, Rows] | None:
+    ) -> Rows | None:
         """Index `rows` in the slots of `batch`, from `clock` on. Return None if none is sampled.
 
         `index.roll_back` undoes it. Pairs are not learned from the time `frozen_at` on.
         """
         self.index.begin_transaction()
-        sample = self._remove_new_columns(read_sample(graph, rows.rows, self.plan.stride))
+        sample = read_sample(graph, rows.rows, self.plan.stride)
         if not sample.has_sampled_pair.any():
             return None
-        slots = self._assign_slots(sample, rows.times, clock, batch)
-        return sample, self.index.add_rows(graph, sample, slots, frozen_at)
+        assignment = self._assign_slots(sample, rows.times, clock, batch)
+        ordered = OrderedRows.create(graph, sample, assignment, self._select_columns(graph))
+        return self.index.add_rows(graph, ordered, frozen_at)
 
     def read_future_rows(
         self, graph: Graph, future: UnscoredRows, clock: Clock, frozen_at: float
@@ -192,34 +206,33 @@ class RowReader:
 
         Return None if no pair is sampled.
         """
-        sample = self._remove_new_columns(read_sample(graph, future.rows, self.plan.stride))
+        sample = read_sample(graph, future.rows, self.plan.stride)
         if not sample.has_sampled_pair.any():
             return None
         assert sample.transfers.timestamp is not None
         order = np.argsort(future.times, kind="stable")
-        slots = Slots(
-            edges=np.array([clock.time, clock.time + SLOT_SECONDS]),
+        assignment = SlotAssignment(
+            slots=Slots(np.array([clock.time, clock.time + SLOT_SECONDS]), clock),
             order=order,
-            indices=np.zeros(len(order), np.intp),
+            indices=np.zeros(len(order), np.int16),
             times=future.times[order],
             is_timed=has_time_of_day(sample.transfers.timestamp)[order],
             is_current=np.ones(len(order), np.bool_),
-            clock=clock,
         )
+        ordered = OrderedRows.create(graph, sample, assignment, self._select_columns(graph))
         self.index.begin_transaction()
-        rows = self.index.add_rows(graph, sample, slots, frozen_at)
+        rows = self.index.add_rows(graph, ordered, frozen_at)
         self.index.roll_back()
         return rows
 
-    def _remove_new_columns(self, sample: Sample) -> Sample:
-        """Return `sample` without the columns that the history of `plan` lacked."""
-        names = set(ALL_COLUMNS + ROUTING_COLUMNS).difference(self.plan.columns)
-        absent: dict[str, Any] = dict.fromkeys(names)
-        return replace(sample, transfers=replace(sample.transfers, **absent))
+    def _select_columns(self, graph: Graph) -> tuple[Column, ...]:
+        """Return the optional columns of `graph` that the history of `plan` had too."""
+        names = filter(graph.has_column, ALL_COLUMNS + ROUTING_COLUMNS)
+        return tuple(name for name in names if name in self.plan.columns)
 
     def _assign_slots(
         self, sample: Sample, times: Float64Array, clock: Clock | None, batch: Batch
-    ) -> Slots:
+    ) -> SlotAssignment:
         if self.plan.is_date_only:
             rows_per_slot = self.plan.rows_per_slot / float(sample.has_sampled_pair.mean())
             return assign_dated_slots(times, clock, rows_per_slot, batch.is_prompt)
@@ -236,12 +249,6 @@ def _has_day_before(times: Float64Array, time: float) -> bool:
 def describe_columns(graph: Graph) -> tuple[str, ...]:
     """Return the kind of `graph`'s timestamps and the names of its optional columns."""
     return (str(graph.time_kind), *filter(graph.has_column, ALL_COLUMNS + ROUTING_COLUMNS))
-
-
-def read_ids(graph: Graph, rows: NDArray[np.uint32]) -> Int64Array:
-    """Return the transfer ids of `rows`, or none if `graph` has no such column."""
-    keys = graph.read_transfers(rows, ("transfer_key",)).transfer_key if len(rows) else None
-    return np.empty(0, np.int64) if keys is None else keys.view(np.int64)
 
 
 def probe_times(graph: Graph, start: int, stop: int) -> Float64Array:

@@ -27,6 +27,7 @@ from fedspectra.signature.stream.measures.gaps import IdGaps
 from fedspectra.signature.stream.pooling import Pool
 from fedspectra.signature.stream.reader import ReadPlan, RowReader
 from fedspectra.signature.stream.report import create_intervals, predict_alarms
+from fedspectra.signature.stream.rows import map_chunks
 from fedspectra.signature.stream.sample import Sample, draw_sample, hash_columns, hash_payments
 from fedspectra.signature.stream.slots import (
     DAY_SECONDS,
@@ -72,7 +73,9 @@ class RowLedger(msgspec.Struct, frozen=True, kw_only=True):
         }
         now = state.arrivals.end if state.arrivals else state.clock.time
         ledger = cls(plan=state.plan, initial_shares=shares)
-        return ledger.add_rows(graph, draw_sample(graph, 0, stop, state.plan.stride), now)
+        sample = draw_sample(graph, 0, stop, state.plan.stride, ("amount", "timestamp"))
+        sample = sample.select_rows(sample.has_sampled_pair)
+        return ledger.add_rows(graph, sample, now)
 
     def is_compatible(self, plan: ReadPlan) -> bool:
         """Return whether a reader with `plan` samples and hashes rows as this ledger has."""
@@ -86,10 +89,17 @@ class RowLedger(msgspec.Struct, frozen=True, kw_only=True):
 
         It keeps the `MAX_SLOT_COUNT` slots before the data time `now`, and a day after it.
         """
-        rows = sample.transfers.select_rows(sample.has_sampled_pair)
+        rows = sample.select_rows(sample.has_sampled_pair).transfers
         if rows.timestamp is None or not len(rows):
             return self
-        keys = (hash_columns(hash_payments(graph, rows), rows.timestamp) >> 32).astype(np.int64)
+
+        def hash_chunk(chunk: slice) -> NDArray[np.uint32]:
+            each = rows.select_rows(chunk)
+            return (hash_columns(hash_payments(graph, each), each.timestamp) >> 32).astype(
+                np.uint32
+            )
+
+        keys = map_chunks(hash_chunk, len(rows))
         times = estimate_times(rows.timestamp, 0.0)
         slots = (times // SLOT_SECONDS).astype(np.int64)
         if self.plan.is_date_only:
@@ -299,7 +309,7 @@ class _Period:
         for measure in profile.measures:
             measure.reset_runs()
         is_healthy = find_healthy_slots(edges[:-1], edges[1:], incidents)
-        features = profile.describe_slots(history.sample, history.rows, Conditions(), is_healthy)
+        features = profile.describe_slots(history.rows, Conditions(), is_healthy)
         summaries = create_summaries(history.rows, profile.measure_slots(features))
         times = (edges[:-1] + edges[1:]) / 2
         summaries = summaries[(times >= self._start) & (times < self._end)]

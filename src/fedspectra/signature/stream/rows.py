@@ -3,39 +3,92 @@
 from collections.abc import Callable
 from dataclasses import dataclass
 from functools import cached_property
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.arrays import BoolArray, Float64Array
+from fedspectra.arrays import BoolArray, Float64Array, Int64Array
 from fedspectra.detection.stream_parameters import STREAM_PARAMETERS as PARAMETERS
-from fedspectra.graph.transfers import Transfers
+from fedspectra.graph.transfers import Column, Transfers
 from fedspectra.graph.version import Graph
+from fedspectra.kernels.compilation import compile_kernel
 from fedspectra.protocol.evidence import SLOT_SECONDS
 from fedspectra.signature.stream.counter import HORIZON, DecayingCounter
 from fedspectra.signature.stream.sample import Sample, hash_columns, hash_payments
-from fedspectra.signature.stream.slots import DAY_SECONDS, HOUR_SECONDS, LATE_SECONDS, Slots
+from fedspectra.signature.stream.slots import (
+    DAY_SECONDS,
+    HOUR_SECONDS,
+    LATE_SECONDS,
+    SlotAssignment,
+    Slots,
+)
 
 MAX_COPY_DELAY = DAY_SECONDS + HOUR_SECONDS
 """The seconds within which a row with a new timestamp is recognized by one of its ids."""
 ROLE_MASKS = np.array([0, 2**64 - 1], np.uint64)
 """An account's key as a receiver is the complement of its key as a sender."""
-_CHUNK_ROW_COUNT = 1 << 18
+_CHUNK_ROW_COUNT = 1 << 16
 _MIN_CONFIRMED_ROW_COUNT = 3
 """Fewer appended copies are not worth reading all rows of their senders, which may be hubs."""
 
 
-@dataclass(frozen=True)
-class Rows:
-    """The rows of a delivery's sampled pairs, in slot order. `[n, 2]` is sender, receiver."""
+class SampledIds(NamedTuple):
+    """The transfer ids of a delivery's sampled id blocks, in slot order."""
+
+    values: Int64Array
+    slot_indices: NDArray[np.int16]
+    is_current: BoolArray
+
+
+@dataclass(frozen=True, kw_only=True)
+class OrderedRows:
+    """The rows of a delivery's sampled pairs, in slot order. See `SlotAssignment`."""
 
     slots: Slots
-    transfers: Transfers
-    slot_indices: NDArray[np.intp]
+    graph_rows: NDArray[np.uint32]
+    slot_indices: NDArray[np.int16]
     times: Float64Array
     is_timed: BoolArray
     is_current: BoolArray
+    ids: SampledIds
+    columns: tuple[Column, ...]
+    """The optional columns that are read."""
+
+    @staticmethod
+    def create(
+        graph: Graph, sample: Sample, assignment: SlotAssignment, columns: tuple[Column, ...]
+    ) -> "OrderedRows":
+        """Return the rows of `sample` in the order of `assignment`."""
+        graph_rows = sample.transfers.row[assignment.order]
+        has_id = sample.has_sampled_id[assignment.order] & ("transfer_key" in columns)
+        values = read_ids(graph, graph_rows[has_id])
+        has_pair = sample.has_sampled_pair[assignment.order]
+        return OrderedRows(
+            slots=assignment.slots,
+            graph_rows=graph_rows[has_pair],
+            slot_indices=assignment.indices[has_pair],
+            times=assignment.times[has_pair],
+            is_timed=assignment.is_timed[has_pair],
+            is_current=assignment.is_current[has_pair],
+            ids=SampledIds(values, assignment.indices[has_id], assignment.is_current[has_id]),
+            columns=columns,
+        )
+
+
+@dataclass(frozen=True, kw_only=True)
+class Rows(OrderedRows):
+    """Those rows with their features. `[n, 2]` is sender, receiver.
+
+    A history has millions, so a field has the narrowest type, and unused columns have none.
+    """
+
+    amounts: NDArray[np.float32] | None = None
+    has_reference: BoolArray | None = None
+    """Whether the row has an end-to-end id."""
+    channels: NDArray[np.uint8] | None = None
+    src_banks: NDArray[np.uint16] | None = None
+    dst_banks: NDArray[np.uint16] | None = None
     endpoint_keys: NDArray[np.uint64]
     """`[n, 2]` node keys."""
     is_own: BoolArray
@@ -71,7 +124,7 @@ class Rows:
     @cached_property
     def row_counts(self) -> Float64Array:
         """The rows in each slot."""
-        return np.bincount(self.slot_indices, minlength=self.slots.count).astype(np.float64)
+        return self.sum_by_slot(np.ones(len(self.times), np.bool_))
 
     @cached_property
     def routine_counts(self) -> Float64Array:
@@ -88,7 +141,7 @@ class Rows:
         if self.slots.count == 1:
             total = np.count_nonzero(values) if values.dtype == np.bool_ else values.sum()
             return np.array([total], np.float64)
-        return np.bincount(self.slot_indices, values, self.slots.count).astype(np.float64)
+        return sum_by_group(self.slot_indices, values, self.slots.count)
 
 
 class RowIndex:
@@ -134,26 +187,43 @@ class RowIndex:
     def _list_counters(self) -> list[DecayingCounter]:
         return [each for each in vars(self).values() if isinstance(each, DecayingCounter)]
 
-    def add_rows(self, graph: Graph, sample: Sample, slots: Slots, frozen_at: float) -> Rows:
-        """Add the rows of `sample`, which `slots` has ordered, and return their features.
+    def add_rows(self, graph: Graph, ordered: OrderedRows, frozen_at: float) -> Rows:
+        """Add the `ordered` rows, and return their features.
 
         Pairs and activities are not learned from the slots that end at `frozen_at` or later.
         Copies and backfilled rows do not move the lookback, which they would otherwise empty.
         """
-        is_sampled = sample.has_sampled_pair[slots.order]
-        transfers = sample.transfers.select_rows(slots.order[is_sampled])
-        times, is_current = slots.times[is_sampled], slots.is_current[is_sampled]
-        is_timed = slots.is_timed[is_sampled]
+        row_count, min_number = len(ordered.times), self._row_count + 1
+        # The copies of a transaction are confirmed against all of its rows.
+        chunk_size = _CHUNK_ROW_COUNT if self._saved_counts is None else row_count
+        features: dict[str, Any] = {}
+        for start in range(0, row_count, chunk_size):
+            rows = slice(start, start + chunk_size)
+            for name, values in self._add_chunk(
+                graph, ordered, rows, min_number, frozen_at
+            ).items():
+                if values is not None:
+                    if not start:
+                        features[name] = np.empty((row_count, *values.shape[1:]), values.dtype)
+                    features[name][rows] = values
+        self._row_count = max(self._row_count, min_number)
+        return Rows(**vars(ordered), **features, bank_codes=graph.bank_codes)
+
+    def _add_chunk(
+        self, graph: Graph, ordered: OrderedRows, rows: slice, min_number: int, frozen_at: float
+    ) -> dict[str, NDArray[Any] | None]:
+        """Add the `rows` of `ordered`, numbered from `min_number`. Return fields of `Rows`."""
+        transfers = graph.read_transfers(ordered.graph_rows[rows], ordered.columns)
+        slots, times, is_timed = ordered.slots, ordered.times[rows], ordered.is_timed[rows]
         is_backfill = is_timed & (times < slots.edges[0] - LATE_SECONDS)
         is_rewritten = self._saved_counts is not None and not graph.new_row_start
         if is_rewritten and slots.clock.latest_date and transfers.timestamp is not None:
             # With dates only, changed rows of an earlier date are in the lookback already.
             is_backfill = transfers.timestamp < slots.edges[0]
-        numbers = self._row_count + np.maximum(np.cumsum(~is_backfill, dtype=np.float64), 1)
-        self._row_count = int(numbers[-1])
+        numbers = self._row_count + np.cumsum(~is_backfill, dtype=np.float64)
+        self._row_count, numbers = int(numbers[-1]), np.maximum(numbers, min_number)
         nodes = np.column_stack([transfers.src, transfers.dst])
         endpoint_keys, is_own = graph.node_keys[nodes], graph.account_rows[nodes] >= 0
-        del nodes
 
         payment_keys = hash_columns(*endpoint_keys.T, transfers.amount)
         copy_keys = hash_columns(payment_keys, transfers.end_to_end_key)
@@ -164,7 +234,6 @@ class RowIndex:
                 hash_columns(payment_keys, transfers.transfer_key), times
             )
             has_repeated_id = (delays <= MAX_COPY_DELAY) & (transfers.transfer_key != 0)
-        del payment_keys, copy_keys
         if self._saved_counts is not None:
             is_repeated = (copy_delays <= SLOT_SECONDS) | has_repeated_id
             # After a rewrite, any row can repeat its former version with another timestamp.
@@ -174,26 +243,18 @@ class RowIndex:
             )
             copy_delays[is_moved], has_repeated_id[is_moved] = np.inf, False
 
-        def find_repeated_legs(rows: slice) -> BoolArray:
-            chunk = transfers.select_rows(rows)
-            keys = [
-                hash_columns(each, chunk.amount, chunk.timestamp) for each in endpoint_keys[rows].T
-            ]
-            delays = self._legs.add_keys(np.column_stack(keys).ravel(), times[rows].repeat(2))[0]
-            has_legs = (chunk.src != chunk.dst) & (chunk.amount is not None)
-            return np.asarray(has_legs & ~_holds_for_both(delays.reshape(-1, 2) > SLOT_SECONDS))
+        leg_keys = [
+            hash_columns(each, transfers.amount, transfers.timestamp) for each in endpoint_keys.T
+        ]
+        leg_delays = self._legs.add_keys(np.column_stack(leg_keys).ravel(), times.repeat(2))[0]
+        has_repeated_leg = (transfers.src != transfers.dst) & (transfers.amount is not None)
+        has_repeated_leg &= ~_holds_for_both(leg_delays.reshape(-1, 2) > SLOT_SECONDS)
 
-        has_repeated_leg = map_chunks(find_repeated_legs, len(times))
-
-        slot_indices = slots.indices[is_sampled]
-        is_learned = (slots.edges[1:] < frozen_at)[slot_indices]
+        is_learned = (slots.edges[1:] < frozen_at)[ordered.slot_indices[rows]]
         is_counted = is_learned & ~is_backfill & ~has_repeated_id & (copy_delays > SLOT_SECONDS)
         positions = self._learned_count + np.cumsum(is_counted, dtype=np.float64)
         self._learned_count = float(positions[-1])
-        distances = map_chunks(
-            lambda rows: self._add_pairs(endpoint_keys[rows], positions[rows], is_learned[rows]),
-            len(times),
-        )
+        distances = self._add_pairs(endpoint_keys, positions, is_learned)
         pair_distances = distances[::2]
         # A pair counts once per period, so a block whose pairs recur stays visible.
         is_partner = (pair_distances > numbers % self._partner_distance) & ~is_backfill
@@ -207,36 +268,34 @@ class RowIndex:
         recent_shares = (recent_counts - 2) / (
             PARAMETERS.burst_multiple * self._bursts.decay_distance
         )
-        del recent_counts
         is_routine = (
-            is_current
+            ordered.is_current[rows]
             & (copy_delays > SLOT_SECONDS)
             & _holds_for_both(recent_shares <= usual_shares)
         )
         is_steady = partner_counts <= 2 + 2 * self._partner_distance * usual_shares
         is_steady &= recent_shares <= PARAMETERS.max_ordinary_share
-        return Rows(
-            slots=slots,
-            transfers=transfers,
-            slot_indices=slot_indices,
-            times=times,
-            is_timed=is_timed,
-            is_current=is_current,
-            endpoint_keys=endpoint_keys,
-            is_own=is_own,
-            bank_codes=graph.bank_codes,
-            copy_delays=copy_delays,
-            copy_counts=copy_counts,
-            has_repeated_id=has_repeated_id,
-            has_repeated_leg=has_repeated_leg,
-            has_lookback=positions > self._lookback,
-            is_new_pair=pair_distances > self._lookback,
-            has_known_reverse=distances[1::2] <= self._lookback,
-            activities=activities,
-            partner_counts=partner_counts,
-            is_routine=is_routine,
-            is_ordinary=is_routine & _holds_for_both(is_steady),
-        )
+        references = transfers.end_to_end_key
+        return {
+            "amounts": transfers.amount,
+            "has_reference": None if references is None else references > 0,
+            "channels": transfers.channel,
+            "src_banks": transfers.src_bank,
+            "dst_banks": transfers.dst_bank,
+            "endpoint_keys": endpoint_keys,
+            "is_own": is_own,
+            "copy_delays": copy_delays,
+            "copy_counts": copy_counts,
+            "has_repeated_id": has_repeated_id,
+            "has_repeated_leg": has_repeated_leg,
+            "has_lookback": positions > self._lookback,
+            "is_new_pair": pair_distances > self._lookback,
+            "has_known_reverse": distances[1::2] <= self._lookback,
+            "activities": activities,
+            "partner_counts": partner_counts,
+            "is_routine": is_routine,
+            "is_ordinary": is_routine & _holds_for_both(is_steady),
+        }
 
     def _add_pairs(
         self, endpoint_keys: NDArray[np.uint64], numbers: Float64Array, is_learned: BoolArray
@@ -249,12 +308,33 @@ class RowIndex:
 
 
 def map_chunks(function: Callable[[slice], NDArray[Any]], row_count: int) -> NDArray[Any]:
-    """Return the joined results of `function` for consecutive slices of `row_count` rows.
+    """Return the per-row results of `function` for consecutive slices of `row_count` rows.
 
     A history has millions of rows, whose temporary arrays would set a client's peak memory.
     """
-    starts = range(0, max(row_count, 1), _CHUNK_ROW_COUNT)
-    return np.concatenate([function(slice(each, each + _CHUNK_ROW_COUNT)) for each in starts])
+    first = function(slice(0, _CHUNK_ROW_COUNT))
+    if row_count <= _CHUNK_ROW_COUNT:
+        return first
+    result = np.empty((row_count, *first.shape[1:]), first.dtype)
+    result[:_CHUNK_ROW_COUNT] = first
+    for start in range(_CHUNK_ROW_COUNT, row_count, _CHUNK_ROW_COUNT):
+        result[start : start + _CHUNK_ROW_COUNT] = function(slice(start, start + _CHUNK_ROW_COUNT))
+    return result
+
+
+@compile_kernel
+def sum_by_group(groups: NDArray[np.int16], values: NDArray[Any], group_count: int) -> Float64Array:
+    """Return `np.bincount(groups, values, group_count)`, which would widen both arrays first."""
+    sums = np.zeros(group_count)
+    for index, group in enumerate(groups):
+        sums[group] += values[index]
+    return sums
+
+
+def read_ids(graph: Graph, rows: NDArray[np.uint32]) -> Int64Array:
+    """Return the transfer ids of `rows`, or none if `graph` has no such column."""
+    keys = graph.read_transfers(rows, ("transfer_key",)).transfer_key if len(rows) else None
+    return np.empty(0, np.int64) if keys is None else keys.view(np.int64)
 
 
 def _count_endpoints(
@@ -262,12 +342,8 @@ def _count_endpoints(
 ) -> Float64Array:
     """Return the earlier counts of the `[n, 2]` `keys` of the rows `numbers`, and add the keys of
     the rows that `is_counted` selects."""
-
-    def add_chunk(rows: slice) -> Float64Array:
-        arguments = keys[rows].ravel(), numbers[rows].repeat(2), is_counted[rows].repeat(2)
-        return counter.add_keys(*arguments)[1].reshape(-1, 2)
-
-    return map_chunks(add_chunk, len(keys))
+    arguments = keys.ravel(), numbers.repeat(2), is_counted.repeat(2)
+    return counter.add_keys(*arguments)[1].reshape(-1, 2)
 
 
 def _holds_for_both(condition: BoolArray) -> BoolArray:

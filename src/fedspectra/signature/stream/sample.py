@@ -1,5 +1,6 @@
 """A consistent sample of a large bank's rows, and keys that identify rows across snapshots."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Any
 
@@ -7,7 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedspectra.arrays import UInt64Array
-from fedspectra.graph.transfers import ALL_COLUMNS, ROUTING_COLUMNS, Transfers
+from fedspectra.graph.transfers import ALL_COLUMNS, ROUTING_COLUMNS, Column, Transfers
 from fedspectra.graph.version import Graph
 from fedspectra.kernels.compilation import compile_kernel, view_read_only
 from fedspectra.kernels.hashing import mix_bits
@@ -43,11 +44,13 @@ def read_sample(graph: Graph, rows: NDArray[np.uint32], stride: int) -> Sample:
     return Sample(transfers, flags & 1 > 0, (flags & 2 > 0) | (stride == 1))
 
 
-def draw_sample(graph: Graph, start: int, stop: int, stride: int) -> Sample:
+def draw_sample(
+    graph: Graph, start: int, stop: int, stride: int, columns: Sequence[Column] = _COLUMNS
+) -> Sample:
     """Sample one in `stride` pairs and id blocks of the rows `start:stop`."""
     if stride == 1 or start == stop:
         is_sampled = np.ones(stop - start, np.bool_)
-        return Sample(graph.slice_transfers(start, stop, _COLUMNS), is_sampled, is_sampled)
+        return Sample(graph.slice_transfers(start, stop, columns), is_sampled, is_sampled)
 
     def select_chunk(first: int, last: int) -> tuple[NDArray[np.uint32], NDArray[np.uint8]]:
         chunk = graph.slice_transfers(start + first, start + last, ("transfer_key",))
@@ -57,7 +60,8 @@ def draw_sample(graph: Graph, start: int, stop: int, stride: int) -> Sample:
 
     chunks = run_in_parallel(select_chunk, stop - start, chunk_size=1 << 20)
     rows, flags = (np.concatenate(column) for column in zip(*chunks, strict=True))
-    return Sample(graph.read_transfers(rows, _COLUMNS), flags & 1 > 0, flags & 2 > 0)
+    del chunks
+    return Sample(graph.read_transfers(rows, columns), flags & 1 > 0, flags & 2 > 0)
 
 
 def hash_columns(keys: UInt64Array, *columns: NDArray[Any] | None) -> UInt64Array:

@@ -32,8 +32,7 @@ def _has_scheduled_rows(history: History, rows_per_slot: float) -> bool:
     rows around them in the files, as executed scheduled payments are."""
     if np.count_nonzero(history.later_rows.times > history.end + LATE_SECONDS) >= rows_per_slot:
         return True
-    timestamps = history.sample.transfers.timestamp
-    assert timestamps is not None
+    timestamps = history.timestamps
     times, size = (
         timestamps[is_calendar_time(timestamps)],
         max(int(rows_per_slot), _MIN_BLOCK_ROW_COUNT),

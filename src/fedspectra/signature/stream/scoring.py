@@ -16,9 +16,9 @@ from fedspectra.protocol.incident import Incident
 from fedspectra.signature.stream.arrivals import Batch
 from fedspectra.signature.stream.baseline import Deviations, create_summaries
 from fedspectra.signature.stream.measures import MEASURE_TYPES, STATISTIC_INDICES, STATISTICS
-from fedspectra.signature.stream.reader import RowReader, UnscoredRows, read_ids
+from fedspectra.signature.stream.reader import RowReader, UnscoredRows
 from fedspectra.signature.stream.report import create_intervals, predict_alarms
-from fedspectra.signature.stream.rows import Rows
+from fedspectra.signature.stream.rows import Rows, read_ids
 from fedspectra.signature.stream.slots import LATE_SECONDS
 from fedspectra.signature.stream.state import MonitorState, describe_conditions, find_freeze_time
 from fedspectra.signature.stream.traffic import DatedLevel
@@ -119,9 +119,9 @@ def score_batch(
     future_rows = None
     if future is not None and len(future.rows):
         future_rows = reader.read_future_rows(graph, future, state.clock, frozen_at)
-    if not (result := reader.read_batch(graph, unscored, state.clock, batch, frozen_at)):
+    if not (rows := reader.read_batch(graph, unscored, state.clock, batch, frozen_at)):
         return None
-    (sample, rows), state = result, copy.copy(state)
+    state = copy.copy(state)
     state.profile = profile = state.profile.copy()
     state.clock, state.stratum_means = rows.slots.clock, state.stratum_means.copy()
     conditions = describe_conditions(incidents, state.plan, state.clock.time)._replace(
@@ -129,9 +129,7 @@ def score_batch(
         delivered_row_count=batch.row_count,
         waiting_ids=read_ids(graph, waiting_rows),
     )
-    features = profile.describe_slots(
-        sample, rows, conditions, np.zeros(rows.slots.count, np.bool_)
-    )
+    features = profile.describe_slots(rows, conditions, np.zeros(rows.slots.count, np.bool_))
     summaries = create_summaries(rows, moments := profile.measure_slots(features))
     tested, state.recent = summaries.copy(), [*state.recent, summaries]
     for name in (name for name, each in moments.items() if not each.is_reference):

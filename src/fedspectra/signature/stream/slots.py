@@ -43,20 +43,10 @@ class Clock(NamedTuple):
 
 @dataclass(frozen=True)
 class Slots:
-    """The slots of one batch. The per-row arrays are in slot order."""
+    """The slots of one batch."""
 
     edges: Float64Array
     """The `count + 1` bounds. A batch of late rows has one slot without duration."""
-    order: NDArray[np.intp]
-    """Per row: its index in the delivery."""
-    indices: NDArray[np.intp]
-    """Per row: its slot."""
-    times: Float64Array
-    """Per row: its estimated time. With dates only, `SLOT_SECONDS` times its slot's number."""
-    is_timed: BoolArray
-    """Per row: whether `times` is its own timestamp."""
-    is_current: BoolArray
-    """Per row: whether it is not late."""
     clock: Clock
     """The clock after the delivery."""
 
@@ -65,30 +55,49 @@ class Slots:
         return len(self.edges) - 1
 
 
-def assign_timed_slots(times: Float64Array, is_timed: BoolArray, clock: Clock, end: float) -> Slots:
+class SlotAssignment(NamedTuple):
+    """The rows of one batch in `slots`. The arrays are in slot order."""
+
+    slots: Slots
+    order: NDArray[np.intp]
+    """Per row: its index in the delivery."""
+    indices: NDArray[np.int16]
+    """Per row: its slot."""
+    times: Float64Array
+    """Per row: its estimated time. With dates only, `SLOT_SECONDS` times its slot's number."""
+    is_timed: BoolArray
+    """Per row: whether `times` is its own timestamp."""
+    is_current: BoolArray
+    """Per row: whether it is not late."""
+
+
+def assign_timed_slots(
+    times: Float64Array, is_timed: BoolArray, clock: Clock, end: float
+) -> SlotAssignment:
     """Cut the time from `clock` to `end` into equal slots of about 5 minutes.
 
     `times` are those of `estimate_times`, and `is_timed` is `has_time_of_day`.
     """
     order = np.argsort(times, kind="stable")
-    times = np.minimum(times[order], end)
+    times = times[order]
+    np.minimum(times, end, out=times)
     start = max(clock.time, end - MAX_SLOT_COUNT * SLOT_SECONDS)
     count = max(round((end - start) / SLOT_SECONDS), 1)
     edges = start + np.arange(count + 1) * (max(end - start, 0) / count)
-    return Slots(
-        edges=edges,
+    row_counts = np.diff(times.searchsorted(edges[1:-1], "right"), prepend=0, append=len(times))
+    return SlotAssignment(
+        slots=Slots(edges, Clock(max(start, end), clock.slot_count + count)),
         order=order,
-        indices=edges[1:-1].searchsorted(times),
+        indices=np.arange(count, dtype=np.int16).repeat(row_counts),
         times=times,
         is_timed=is_timed[order],
         is_current=(times >= start - LATE_SECONDS) & (end > start),
-        clock=Clock(max(start, end), clock.slot_count + count),
     )
 
 
 def assign_dated_slots(
     dates: Float64Array, clock: Clock | None, rows_per_slot: float, is_prompt: bool = False
-) -> Slots:
+) -> SlotAssignment:
     """Cut rows that have only a date into as many slots as a delivery usually spans.
 
     A history, or the rows of more than half a day, are cut into slots of `rows_per_slot` rows.
@@ -105,7 +114,7 @@ def assign_dated_slots(
         min_size = _MIN_INITIAL_DIVIDED_SIZE if is_initial else _MIN_DIVIDED_SIZE
         count = min(round(size), len(dates)) if size >= min_size else 1
     count = max(count, 1)
-    indices = np.arange(len(dates)) * count // len(dates)
+    indices = (np.arange(len(dates)) * count // len(dates)).astype(np.int16)
     middle_rows = ((np.arange(count) + 0.5) * len(dates) / count).astype(np.intp)
     ends = dates[order[middle_rows]]
     if clock:
@@ -121,14 +130,17 @@ def assign_dated_slots(
     start = median if late_count >= MAX_LATE_DELIVERY_COUNT else clock.time
     edges = np.maximum(np.concatenate([ends[:1], ends]), start)
     slot_count = clock.slot_count + count
-    return Slots(
-        edges=edges,
+    next_clock = Clock(
+        float(edges[-1]), slot_count, median, late_count, delivery_count, float(size)
+    )
+    is_current = (dates >= start - DAY_SECONDS)[order]
+    return SlotAssignment(
+        slots=Slots(edges, next_clock),
         order=order,
         indices=indices,
-        times=((clock.slot_count + indices) * SLOT_SECONDS).astype(np.float64),
+        times=(np.arange(clock.slot_count, slot_count, dtype=np.float64) * SLOT_SECONDS)[indices],
         is_timed=np.zeros(len(dates), np.bool_),
-        is_current=dates[order] >= start - DAY_SECONDS,
-        clock=Clock(float(edges[-1]), slot_count, median, late_count, delivery_count, float(size)),
+        is_current=is_current,
     )
 
 

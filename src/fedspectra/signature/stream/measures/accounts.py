@@ -8,7 +8,7 @@ from fedspectra.detection import stream_statistics
 from fedspectra.detection.stream_parameters import STREAM_PARAMETERS as PARAMETERS
 from fedspectra.signature.stream.measures.base import MIN_ROW_COUNT, Measure, Moments, SlotFeatures
 from fedspectra.signature.stream.panel import BANKS, EXTERNAL_ACCOUNTS, HORIZONS, OWN_ACCOUNTS
-from fedspectra.signature.stream.rows import ROLE_MASKS
+from fedspectra.signature.stream.rows import ROLE_MASKS, map_chunks
 
 _BUSIER_HORIZONS = np.maximum(np.arange(len(HORIZONS)) - 6, 0)
 """By horizon: the one within which the slices are expected that are 3 times as busy."""
@@ -35,12 +35,12 @@ class DenseBlock(Measure):
         is_unreliable = conditions.has_new_accounts or conditions.is_lookback_frozen
         if is_unreliable and not self.is_alarmed(slots):
             return None
-        usual_shares = panel.shares[slots.activity.slices[:, :2]]
-        usual_counts = PARAMETERS.partner_slot_count * panel.rows_per_slot * usual_shares
+        usual_counts = PARAMETERS.partner_slot_count * panel.rows_per_slot * panel.shares
         limits = (
             PARAMETERS.min_dense_partner_count + PARAMETERS.dense_partner_multiple * usual_counts
         )
-        is_dense, is_small = rows.partner_counts > limits, slots.strata[0] & rows.is_current
+        slices, is_small = slots.activity.slices[:, :2], slots.strata[0] & rows.is_current
+        is_dense = map_chunks(lambda r: rows.partner_counts[r] > limits[slices[r]], len(slices))
         total = rows.sum_by_slot(is_dense[:, 0] & is_dense[:, 1] & is_small)
         return Moments(total, rows.sum_by_slot(is_small))
 
@@ -53,10 +53,8 @@ class ReversedRoles(Measure):
 
     def measure_slots(self, slots: SlotFeatures) -> Moments | None:
         activity, panel, is_routine = slots.activity, slots.activity.panel, slots.rows.is_routine
-        opposites, slices = (
-            panel.find_slices(slots.rows.endpoint_keys ^ ~ROLE_MASKS),
-            activity.slices,
-        )
+        keys, slices = slots.rows.endpoint_keys, activity.slices
+        opposites = map_chunks(lambda rows: panel.find_slices(keys[rows] ^ ~ROLE_MASKS), len(keys))
         is_reversed = panel.is_one_way[opposites[:, 0]] | panel.is_one_way[opposites[:, 1]]
         is_one_way = is_reversed | panel.is_one_way[slices[:, 0]] | panel.is_one_way[slices[:, 1]]
         total, exposure = (slots.sum_by_stratum(is_routine & m) for m in (is_reversed, is_one_way))
@@ -92,7 +90,7 @@ class _SilenceMeasure(Measure):
         presence, groups = history.activity.presence, history.activity.panel.groups
         presence = presence[:, np.isin(groups, np.concatenate(cls.group_sets))]
         starts = np.arange(0, len(presence), _BLOCK_SLOT_COUNT)
-        counts = np.add.reduceat(presence, starts, dtype=int)
+        counts = np.add.reduceat(presence.view(np.uint8), starts, dtype=np.uint8).astype(int)
         # Presence hides the variation of a slice that is in most slots.
         counts = counts[:, counts.sum(axis=0) < len(presence) / 4]
         expected = np.outer(counts.sum(axis=1), counts.sum(axis=0)) / (counts.sum() + 1)

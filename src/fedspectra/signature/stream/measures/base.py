@@ -12,7 +12,6 @@ from fedspectra.arrays import BoolArray, Float64Array, Int64Array
 from fedspectra.detection.statistic import Statistic
 from fedspectra.signature.stream.panel import SliceActivity
 from fedspectra.signature.stream.rows import Rows
-from fedspectra.signature.stream.sample import Sample
 from fedspectra.signature.stream.traffic import Traffic
 
 AMOUNT_CLASS_COUNT = 6
@@ -69,14 +68,13 @@ class Conditions(NamedTuple):
 class SlotFeatures:
     """Consecutive slots, with the results of the models that several statistics share."""
 
-    sample: Sample
     rows: Rows
     conditions: Conditions
     is_healthy: BoolArray
     """Per slot: whether it is known to be in no incident, which only holds in a history."""
     traffic: Traffic
     activity: SliceActivity
-    amount_classes: NDArray[np.intp]
+    amount_classes: NDArray[np.int8]
     """Per row: the quantile of its amount, below `AMOUNT_CLASS_COUNT`."""
     strata: BoolArray
     """`[2, n]`: the rows with the smaller amounts, and the others. A fault affects both, whereas a

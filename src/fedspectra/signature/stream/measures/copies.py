@@ -36,7 +36,7 @@ class RepeatedIds(_CopyMeasure):
 
     def measure_slots(self, slots: SlotFeatures) -> Moments | None:
         rows = slots.rows
-        if rows.transfers.transfer_key is not None:
+        if "transfer_key" in rows.columns:
             return Moments(rows.sum_by_slot(rows.has_repeated_id), rows.row_counts)
         if self.is_alarmed(slots):
             return Moments(rows.sum_by_slot(rows.copy_delays == 0), rows.row_counts)
@@ -51,10 +51,10 @@ class NearCopies(_CopyMeasure):
     @classmethod
     def fit(cls, history: SlotFeatures) -> Self | None:
         """Set the ceiling, unless equal rows are common by chance: without amounts or accounts."""
-        rows, references = history.rows, history.rows.transfers.end_to_end_key
-        if rows.transfers.amount is None or rows.is_ordinary.mean() < PARAMETERS.min_ordinary_share:
+        rows, references = history.rows, history.rows.has_reference
+        if rows.amounts is None or rows.is_ordinary.mean() < PARAMETERS.min_ordinary_share:
             return cls()
-        has_references = references is not None and np.mean(references > 0) > 0.5
+        has_references = references is not None and np.mean(references) > 0.5
         has_seconds = np.mean(rows.is_timed & (rows.times.astype(np.int64) % 60 > 0)) > 0.25
         ceiling = PARAMETERS.copy_ceilings[0 if has_references else 1 if has_seconds else 2]
         chance = float(np.mean(~rows.is_copy & (rows.copy_delays <= _CONTROL_SECONDS)))
@@ -93,10 +93,10 @@ class RepeatedReferences(_CopyMeasure):
 
     def measure_slots(self, slots: SlotFeatures) -> Moments | None:
         rows = slots.rows
-        if rows.transfers.end_to_end_key is None:
+        if rows.has_reference is None:
             return None
         # A payer's batch may have one constant id, and recur with equal amounts.
-        is_tested = (rows.transfers.end_to_end_key > 0) & rows.is_routine
+        is_tested = rows.has_reference & rows.is_routine
         is_copy = (rows.copy_delays < MAX_COPY_DELAY) & (
             rows.copy_counts < PARAMETERS.max_copy_count
         )
@@ -114,7 +114,7 @@ class RepeatedLegs(_CopyMeasure):
 
     def measure_slots(self, slots: SlotFeatures) -> Moments | None:
         rows = slots.rows
-        if rows.transfers.amount is None and not self.is_alarmed(slots):
+        if rows.amounts is None and not self.is_alarmed(slots):
             return None
         total = rows.sum_by_slot(rows.has_repeated_leg & rows.is_ordinary)
         moments = Moments(total, rows.sum_by_slot(rows.is_ordinary))

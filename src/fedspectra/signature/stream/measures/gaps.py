@@ -14,7 +14,7 @@ from fedspectra.detection.stream_parameters import STREAM_PARAMETERS as PARAMETE
 from fedspectra.kernels.compilation import compile_kernel
 from fedspectra.protocol.evidence import SLOT_SECONDS, SLOTS_PER_DAY
 from fedspectra.signature.stream.measures.base import MIN_ROW_COUNT, Measure, Moments, SlotFeatures
-from fedspectra.signature.stream.rows import Rows
+from fedspectra.signature.stream.rows import Rows, map_chunks
 from fedspectra.signature.stream.sample import ID_BLOCK_BITS
 
 _MAX_DELAY = 8
@@ -67,10 +67,10 @@ class IdGaps(Measure):
     @classmethod
     def fit(cls, history: SlotFeatures) -> Self | None:
         """Describe the ids of `history`, or return None if they are not a counter."""
-        id_count = history.sample.has_sampled_id.sum()
+        id_count = len(history.rows.ids.values)
         min_count = 0.25 * id_count + 100
-        ids = np.sort(np.append(_list_ids(history)[0], history.conditions.waiting_ids))
-        if np.count_nonzero(np.diff(ids >> ID_BLOCK_BITS) == 0) < min_count:
+        ids = np.sort(np.append(history.rows.ids.values, history.conditions.waiting_ids))
+        if np.count_nonzero(_share_blocks(ids)) < min_count:
             return None  # Only an id after another one of its block can have a gap.
         del ids
         slot_indices, gaps, _ = cls()._measure_gaps(history)
@@ -108,20 +108,22 @@ class IdGaps(Measure):
             self.measured_count = _FILL_MEMORY * self.measured_count + float(counts.sum())
         return Moments(missing_counts, counts, variance)
 
-    def _measure_gaps(self, slots: SlotFeatures) -> tuple[Int64Array, Int64Array, Float64Array]:
+    def _measure_gaps(
+        self, slots: SlotFeatures
+    ) -> tuple[NDArray[np.int16], Int64Array, Float64Array]:
         """Add the ids of `slots`. Return the slot and the size of each gap that became due, and
         each slot's number of ids in gaps that had been measured.
 
         If ids recur, the counter may wrap, and a history is added in chunks like the recent ids.
         """
-        (ids, slot_indices, is_current), slot_count = _list_ids(slots), slots.rows.slots.count
+        (ids, slot_indices, is_current), slot_count = slots.rows.ids, slots.rows.slots.count
         offsets, bounds = slot_indices.searchsorted(np.arange(slot_count + 1)), [0]
         if slot_count <= _KEPT_SLOT_COUNT or len(np.unique(ids)) >= 0.999 * len(ids):
             bounds.append(slot_count)
         while (first := bounds[-1]) < slot_count:
             stop = int(offsets.searchsorted(offsets[first] + _MIN_KEPT_ID_COUNT))
             bounds.append(min(max(stop, first + _KEPT_SLOT_COUNT), slot_count))
-        results, filled_counts = [], np.zeros(slot_count)
+        due_slots, due_gaps, filled_counts = [], [], np.zeros(slot_count)
         for first, stop, next_stop in zip(
             bounds[:-1], bounds[1:], [*bounds[2:], slot_count], strict=True
         ):
@@ -135,15 +137,16 @@ class IdGaps(Measure):
             ages, gaps = self._add_ids(
                 ids[rows], new_ages, is_current[rows], later_ids, stop - first
             )
-            results.append([np.maximum(stop - 1 - ages, first), gaps])
+            due_slots.append(np.maximum(stop - 1 - ages, first).astype(np.int16))
+            due_gaps.append(gaps)
+            del new_ages, ages
         self.waiting_ids = slots.conditions.waiting_ids
-        due_slots, gaps = np.concatenate(results, axis=1)
-        return due_slots, gaps, filled_counts
+        return np.concatenate(due_slots), np.concatenate(due_gaps), filled_counts
 
     def _add_ids(
         self,
         new_ids: Int64Array,
-        new_ages: Int64Array,
+        new_ages: NDArray[np.int16],
         is_current: BoolArray,
         later_ids: Int64Array,
         slot_count: int,
@@ -152,12 +155,17 @@ class IdGaps(Measure):
 
         `later_ids` have been delivered with later timestamps, so they are not missing.
         """
-        ids, sources = np.unique(np.concatenate([self.ids, new_ids]), return_index=True)
+        ids = np.concatenate([self.ids, new_ids])
+        sources = np.argsort(ids, kind="stable")  # `np.unique` would hold two more copies.
+        ids.sort()
+        is_first = np.append(True, ids[1:] != ids[:-1])[: len(ids)]
+        ids = ids[is_first]
+        sources = sources[is_first]
         ages = np.concatenate([self.ages + slot_count, new_ages])[sources]
         # The predecessor of a backfilled id may be older than the recent ids.
         is_pending = np.concatenate([self._find_pending_ids(), is_current])[sources]
-        delivered_ids = np.sort(np.concatenate([ids, later_ids]), kind="stable")
-        gaps = _compute_gaps(delivered_ids)[delivered_ids.searchsorted(ids)]
+        del sources
+        gaps = _compute_delivered_gaps(ids, later_ids)
 
         # Rows are sorted by time within a delivery, so a history shows no lateness.
         if slot_count < _KEPT_SLOT_COUNT:
@@ -169,15 +177,16 @@ class IdGaps(Measure):
         is_due = is_pending & (ages >= delay) & (gaps > 0)
 
         # A late id of a date is current, but the other ids of its block may be forgotten.
-        blocks = ids >> ID_BLOCK_BITS
-        block_indices = np.cumsum(np.diff(blocks, prepend=blocks[:1]) > 0)
-        gaps *= (np.bincount(block_indices, gaps - self.max_gap * (gaps > 0)) <= 0)[block_indices]
+        starts = np.flatnonzero(np.append(True, ~_share_blocks(ids))[: len(ids)])
+        sizes = np.diff(starts, append=len(ids))
+        max_sums = self.max_gap * np.add.reduceat(gaps > 0, starts)
+        gaps *= (np.add.reduceat(gaps, starts) <= max_sums).repeat(sizes)
 
         max_age = int(np.bincount(ages).cumsum().searchsorted(_MIN_KEPT_ID_COUNT))
         self.pending_ids = ids[is_pending & (ages < delay)]
         # The ids of a backlog alternate with those of live rows, which are hours later.
         recent_ids = np.append(later_ids, ids[ages <= max(max_age, _KEPT_SLOT_COUNT)])
-        is_kept = np.isin(blocks, recent_ids >> ID_BLOCK_BITS)
+        is_kept = np.isin(ids[starts] >> ID_BLOCK_BITS, recent_ids >> ID_BLOCK_BITS).repeat(sizes)
         self.ids, self.ages = ids[is_kept], ages[is_kept]
         return ages[is_due] - delay, gaps[is_due]
 
@@ -200,20 +209,24 @@ class IdGaps(Measure):
         return int(np.count_nonzero(is_measured & (is_in_gap | ~is_current) & ~is_known))
 
 
+def _share_blocks(ids: Int64Array) -> BoolArray:
+    """Return whether each of the sorted `ids` after the first is in its predecessor's block."""
+    return (ids[1:] ^ ids[:-1]).view(np.uint64) < 1 << ID_BLOCK_BITS
+
+
 def _compute_gaps(ids: Int64Array) -> Int64Array:
     """Return each of the sorted `ids` minus its predecessor, or 0 for the first of a block."""
     gaps = np.zeros_like(ids)
-    gaps[1:] = np.diff(ids) * (np.diff(ids >> ID_BLOCK_BITS) == 0)
+    np.subtract(ids[1:], ids[:-1], out=gaps[1:], where=_share_blocks(ids))
     return gaps
 
 
-def _list_ids(features: SlotFeatures) -> tuple[Int64Array, Int64Array, BoolArray]:
-    """Return the sampled ids in slot order, their slots, and whether their rows are current."""
-    sample, slots = features.sample, features.rows.slots
-    keys = sample.transfers.transfer_key
-    is_used = sample.has_sampled_id[slots.order] & (keys is not None)
-    ids = np.empty(0, np.int64) if keys is None else keys[slots.order[is_used]].view(np.int64)
-    return ids, slots.indices[is_used].astype(np.int64), slots.is_current[is_used]
+def _compute_delivered_gaps(ids: Int64Array, later_ids: Int64Array) -> Int64Array:
+    """Return `_compute_gaps` of the sorted and distinct `ids`, with `later_ids` among them."""
+    delivered_ids = np.concatenate([ids, later_ids])
+    delivered_ids.sort(kind="stable")
+    gaps = _compute_gaps(delivered_ids)
+    return map_chunks(lambda rows: gaps[delivered_ids.searchsorted(ids[rows])], len(ids))
 
 
 class TimeGaps(Measure):

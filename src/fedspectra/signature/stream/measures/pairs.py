@@ -15,7 +15,7 @@ from fedspectra.signature.stream.measures.base import (
     Moments,
     SlotFeatures,
 )
-from fedspectra.signature.stream.rows import map_chunks
+from fedspectra.signature.stream.rows import map_chunks, sum_by_group
 
 _COARSE_CELL_COUNT = 4 * AMOUNT_CLASS_COUNT
 _ACTIVITY_EDGES = np.array([0.01, 1.0, 4.0, 30.0])
@@ -41,10 +41,11 @@ class _NoveltyMeasure(Measure):
     def fit(cls, history: SlotFeatures) -> Self | None:
         rows = history.rows
         is_used = history.is_healthy[rows.slot_indices] & rows.is_ordinary & rows.has_lookback
-        values, cells = (each[is_used] for each in cls._compute_values(history))
-        counts = np.bincount(cells, minlength=_FINE_CELL_COUNT)
+        values, cells = cls._compute_values(history)
+        values, cells = values[is_used], cells[is_used]
+        counts = sum_by_group(cells, np.ones(len(cells), np.bool_), _FINE_CELL_COUNT)
         means, squares = (
-            np.bincount(cells, weights, _FINE_CELL_COUNT) / np.maximum(counts, 1)
+            sum_by_group(cells, weights, _FINE_CELL_COUNT) / np.maximum(counts, 1)
             for weights in (values, values**2)
         )
         return cls(means, (squares - means**2) * (counts >= PARAMETERS.min_cell_row_count))
@@ -56,16 +57,19 @@ class _NoveltyMeasure(Measure):
         weights = (self.variances > 0) / np.maximum(self.means, PARAMETERS.min_cell_mean)
         effects, max_distortion = self._compute_effects(weights)
         is_used = slots.rows.is_ordinary & slots.rows.has_lookback
-        total = slots.sum_by_stratum(is_used, weights[cells] * (values - self.means[cells]))
+        values -= self.means[cells]
+        values *= weights[cells]
+        total = slots.sum_by_stratum(is_used, values)
+        del values
         exposure = slots.sum_by_stratum(is_used, effects[cells])
         variance = slots.sum_by_stratum(is_used, (weights**2 * self.variances)[cells])
         return _create_novelty_moments(slots, total, exposure, variance, max_distortion)
 
     @staticmethod
-    def _compute_values(slots: SlotFeatures) -> tuple[Float64Array, NDArray[np.intp]]:
+    def _compute_values(slots: SlotFeatures) -> tuple[Float64Array, NDArray[np.int16]]:
         """Return whether each row's accounts have no history in either direction, and its cell."""
         rows = slots.rows
-        cells = rows.is_own[:, 0] + 2 * rows.is_own[:, 1] + 4 * slots.amount_classes
+        cells = rows.is_own[:, 0] + np.int16(2) * rows.is_own[:, 1] + 4 * slots.amount_classes
         return (rows.is_new_pair & ~rows.has_known_reverse).astype(np.float64), cells
 
     def _compute_effects(self, weights: Float64Array) -> tuple[Float64Array, float]:
@@ -80,7 +84,7 @@ class NewPairs(_NoveltyMeasure):
     statistic = stream_statistics.NEW_PAIRS
 
     @staticmethod
-    def _compute_values(slots: SlotFeatures) -> tuple[Float64Array, NDArray[np.intp]]:
+    def _compute_values(slots: SlotFeatures) -> tuple[Float64Array, NDArray[np.int16]]:
         is_new, cells = _NoveltyMeasure._compute_values(slots)
         activities = slots.rows.activities
         levels = map_chunks(
@@ -99,9 +103,9 @@ class DormantPairs(_NoveltyMeasure):
     statistic = stream_statistics.DORMANT_PAIRS
 
     @staticmethod
-    def _compute_values(slots: SlotFeatures) -> tuple[Float64Array, NDArray[np.intp]]:
+    def _compute_values(slots: SlotFeatures) -> tuple[Float64Array, NDArray[np.int16]]:
         is_new, cells = _NoveltyMeasure._compute_values(slots)
-        return is_new * _compute_dormancy(slots), cells
+        return np.multiply(is_new, _compute_dormancy(slots), out=is_new), cells
 
     def measure_slots(self, slots: SlotFeatures) -> Moments | None:
         """Where few pairs are new, an invented row has many times the mean value. So the rate
@@ -110,9 +114,10 @@ class DormantPairs(_NoveltyMeasure):
             return None
         cells = _NoveltyMeasure._compute_values(slots)[1]
         is_used = slots.rows.is_ordinary & slots.rows.has_lookback & (self.variances > 0)[cells]
-        means = self.means[cells]
-        excesses = (_compute_dormancy(slots) - means) / np.maximum(means, PARAMETERS.min_cell_mean)
-        mean_excess = float(excesses[is_used].sum() / max(is_used.sum(), 1))
+        means = self.means[cells[is_used]]
+        excesses = _compute_dormancy(slots)[is_used] - means
+        excesses /= np.maximum(means, PARAMETERS.min_cell_mean, out=means)
+        mean_excess = float(excesses.sum() / max(len(excesses), 1))
         return moments._replace(rate_factor=1 / max(mean_excess, 1.0))
 
     def _compute_effects(self, weights: Float64Array) -> tuple[Float64Array, float]:

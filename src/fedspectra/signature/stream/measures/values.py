@@ -38,18 +38,18 @@ class ScaledAmounts(Measure):
     @classmethod
     def fit(cls, history: SlotFeatures) -> Self | None:
         rows, tail_share = history.rows, PARAMETERS.amount_tail_share
-        if rows.transfers.amount is not None:
+        if rows.amounts is not None:
             is_used = history.is_healthy[rows.slot_indices] & rows.is_routine
-            amounts = np.abs(rows.transfers.amount[is_used][::7])
+            amounts = np.abs(rows.amounts[is_used][::7])
             if len(amounts := amounts[amounts > 0]):
                 return cls(np.quantile(amounts, [tail_share, 0.5, 1 - tail_share]))
-        return cls() if rows.transfers.amount is None and cls.is_alarmed(history) else None
+        return cls() if rows.amounts is None and cls.is_alarmed(history) else None
 
     def measure_slots(self, slots: SlotFeatures) -> Moments | None:
         rows, traffic, exposure = slots.rows, slots.traffic, slots.traffic.exposure
-        if self.quantiles is None or rows.transfers.amount is None:
+        if self.quantiles is None or rows.amounts is None:
             return Moments(np.zeros_like(exposure), exposure)
-        amounts, (low, median, high) = np.abs(rows.transfers.amount), self.quantiles
+        amounts, (low, median, high) = np.abs(rows.amounts), self.quantiles
         tail_counts = PARAMETERS.amount_tail_share * exposure
         halves = amounts <= median, amounts >= median
         moved_counts = [

@@ -89,7 +89,7 @@ class OneWayFlow(Measure):
         A table without routing columns may be no bank's whole ledger.
         """
         rows = history.rows
-        if rows.transfers.src_bank is None or "drop" in history.conditions.accepted_kinds:
+        if rows.src_banks is None or "drop" in history.conditions.accepted_kinds:
             return None
         smaller, larger = np.sort(_count_interbank_rows(rows).sum(axis=1))
         is_one_way = larger >= _MIN_INTERBANK_ROW_COUNT and smaller < _MIN_DIRECTION_SHARE * larger
