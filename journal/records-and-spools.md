@@ -41,7 +41,7 @@ in `/readyz`, until a valid part follows.
 
 The topic id would be the direct evidence. `AdminClient.describe_topics` times out on librdkafka's mock cluster, which names no controller,
 so it could not be tested, and the id survives a truncation. Instead each update fetches the last record that it has read from each
-partition. A mirror with other offsets has the same records, so the topic is read again only if all its partitions start after the spool's end.
+partition. A mirror with other offsets has the same records, so each partition [continues after those that the spool has](bugs/mirrored-topic-needed-a-new-spool.md).
 
 ## Cost
 

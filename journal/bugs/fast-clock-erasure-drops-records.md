@@ -6,11 +6,14 @@ Found by a model that tested the fix of [the wrong clock](wrong-clock-expired-ex
 
 **Cause.** Only a version corrected the cutoff, and it set it to the present, so it also covered everything since the erasure.
 
-**Fix.** The machine stores its uptime when it first sees an erasure that is long after its latest version. The true time is the present minus the elapsed uptime.
-The spool applies that at once, and a version makes it final. The present is never before the topic's latest record. If the later clock proves to be the wrong one, the next update erases the rows that it had spared.
+**First fix.** The machine stores its uptime when it first sees an erasure that is long after its latest version. The true time is the present minus the elapsed uptime.
+The spool applies that at once, and a version makes it final. That missed a clock that was under 10 minutes ahead, or ahead before a reboot. And an old record of a producer whose clock was ahead counted as a new customer's.
 
-The topic's end offsets at the erasure would need no clock, but `erase` must work without the brokers, and a standby or a mirror has other offsets.
+**Fix.** `erase` records each topic's end offsets, which need no clock. They were rejected at first, because a mirror or a recreated topic has other offsets. So the erasure also has a digest of each partition's last records,
+and a spool compares them with the topic once, and again after its log has changed. The standby does the same. Times remain for another log, and for an `erase` that reaches no broker.
 
-**Not covered.** After a reboot, the age counts from the client's next start, and a clock that is less than 10 minutes ahead is not corrected. In that time a record's customer is unknown, and it counts as erased.
+**Cost.** `erase` asks the brokers twice, and waits 10 s if they do not answer. About 40 bytes per partition and erasure, which the replicas get only if they displace no id.
 
-**Test.** `tests/client/state/test_clock_steps.py`.
+**Not covered.** The first fix's limits hold where times remain, and for training examples.
+
+**Test.** `tests/client/state/test_clock_steps.py`, `tests/tables/sources/test_kafka_erasure.py`.

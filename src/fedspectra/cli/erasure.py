@@ -47,7 +47,7 @@ def erase_accounts(
         with suppress(FedspectraError, OSError):
             store.apply_erasures()  # A store of release 0.4 records those that it has seen.
             stored = store.load_examples() or stored
-        record_erasure(directory, keys, loose_keys, delivered_at)
+        record_erasure(client_config, keys, loose_keys, delivered_at)
         result = apply_erasures(client_config)
     for url, row_count in result.row_counts.items():
         print(f"Erased {row_count:,} spooled rows of {url}.")

@@ -7,12 +7,13 @@ disposable. What is captured or spooled later is checked where that happens.
 import fcntl
 import time
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import replace
 
 from fedspectra.arrays import UInt64Array
 from fedspectra.client.config import ClientConfig
@@ -25,7 +26,7 @@ from fedspectra.protocol.errors import FedspectraError, StorageError
 from fedspectra.system.files import create_directory, write_atomically
 from fedspectra.system.records import load_disposable_json
 from fedspectra.tables.erasures import MAX_CLOCK_SKEW, Erasure, compact_erasure, load_erasures
-from fedspectra.tables.listing import locate_spools
+from fedspectra.tables.listing import locate_spools, open_topics
 from fedspectra.tables.sources.spool import lock_spool_directory, read_latest_record_time
 from fedspectra.tables.sources.spool_erasure import erase_rows
 from fedspectra.tables.sources.spooled_table import IdReader
@@ -54,19 +55,24 @@ def lock_erasures(state_directory: Path) -> Iterator[None]:
 
 
 def record_erasure(
-    state_directory: Path, keys: UInt64Array, loose_keys: UInt64Array, delivered_at: float = 0.0
+    config: ClientConfig, keys: UInt64Array, loose_keys: UInt64Array, delivered_at: float = 0.0
 ) -> Erasure:
     """Record the erasure of these account keys durably, and return it.
 
     Even if the wall clock is behind, it follows all that the bank has: its latest version, its
-    spooled records, and the transfers that were last `delivered_at`.
+    spooled records, and the transfers that were last `delivered_at`. In a topic that answers, it
+    covers the present offsets, whatever any clock says.
     """
+    state_directory, ends = config.state_directory, []
+    with suppress(FedspectraError):  # `apply_erasures` reports an invalid URL.
+        ends = [topic.read_end() for topic in open_topics(config.source).values()]
     earliest_at = read_version_time(state_directory) or 0.0
     spooled_at = read_latest_record_time(state_directory / "spool")
     erased_at = max(time.time(), earliest_at, spooled_at, delivered_at)
     if erased_at - earliest_at <= MAX_CLOCK_SKEW:
         earliest_at = 0.0
-    erasure = compact_erasure(Erasure(erased_at, keys.tobytes(), loose_keys.tobytes(), earliest_at))
+    erasure = Erasure(erased_at, keys.tobytes(), loose_keys.tobytes(), earliest_at)
+    erasure = compact_erasure(replace(erasure, topic_ends=tuple(filter(None, ends))))
     update_directives(state_directory, lambda _: Directives(erasures=(erasure,)))
     return erasure
 
@@ -99,6 +105,8 @@ def apply_erasures(config: ClientConfig) -> ErasureResult:
                 raise StorageError(f"{spool.record_error}. Restore or delete {path}.")
             if spool.record.topic.offsets:  # A database's spool follows its table.
                 reader = IdReader(url := urls.get(path), config.source)
+                if url and (topic := open_topics(config.source).get(url)):
+                    topic.match_erasures(spool, pending)
                 result.row_counts[str(url or path)], paths = erase_rows(spool, reader, pending)
                 _reject_damaged_files(paths)
             elif path not in urls:  # No update would remove the rows, and it can be rebuilt.

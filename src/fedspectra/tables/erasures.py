@@ -20,6 +20,26 @@ MAX_CLOCK_SKEW = 600.0
 T = TypeVar("T")
 
 
+class LastRecord(msgspec.Struct, frozen=True, order=True, array_like=True):
+    """The last record that was read from a partition, by which the partition is recognized."""
+
+    offset: int
+    time: int
+    """In Unix milliseconds."""
+    digest: str
+
+
+class TopicEnd(msgspec.Struct, frozen=True, order=True, array_like=True):
+    """Where a topic's partitions ended at an erasure."""
+
+    identity: str
+    """That of the topic's spool."""
+    offsets: tuple[int, ...]
+    """By partition, the offset of the next record."""
+    last_records: tuple[tuple[int, LastRecord], ...]
+    """With its partition. Under the same URL, a mirror or a new topic has others."""
+
+
 class Erasure(msgspec.Struct, frozen=True, order=True, array_like=True, omit_defaults=True):
     """One `erase` command, at the Unix time `erased_at`."""
 
@@ -32,6 +52,8 @@ class Erasure(msgspec.Struct, frozen=True, order=True, array_like=True, omit_def
     """If `erased_at` is long after the time of the bank's latest version, that time."""
     corrected_at: float = 0.0
     """If `erased_at` has proved to be in the future, the time at which it did."""
+    topic_ends: tuple[TopicEnd, ...] = ()
+    """Those of the topics that were reachable. In them, offsets take the place of `cutoff`."""
 
     @property
     def cutoff(self) -> float:

@@ -2,7 +2,7 @@
 
 import json
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from functools import lru_cache
 from itertools import chain
 from operator import attrgetter
@@ -99,6 +99,34 @@ def create_frame(records: Sequence[Record], names: Iterable[str] | None = None) 
             values = [record.get(key) for record in records]
         frame.append(_create_column(name, values))
     return pl.DataFrame(frame)
+
+
+def group_aliases(names: Sequence[str], aliases: Mapping[str, str]) -> dict[str, list[str]]:
+    """Return those of `names` that are read as one column, by its name, which comes first.
+
+    `aliases` has, by normalized name, the one that it is read as.
+    """
+    spellings, groups = {normalize_name(name): name for name in names}, dict[str, list[str]]()
+    for name in names:
+        if target := aliases.get(normalize_name(name)):
+            own_names = [spellings[target]] if target in spellings else []
+            groups.setdefault(spellings.get(target, target), own_names).append(name)
+    return groups
+
+
+def merge_columns(rows: pl.DataFrame, groups: Mapping[str, Sequence[str]]) -> pl.DataFrame:
+    """Return `rows` with each row's first value in each of the `group_aliases` that it has."""
+    if not groups:
+        return rows
+    columns = {column.name: column for column in rows}
+    for name, names in groups.items():
+        if names[0] in columns:
+            merged, *others = map(columns.pop, names)
+            for other in others:
+                pairs = zip(merged.to_list(), other.to_list(), strict=True)
+                merged = _create_column(name, [b if a is None else a for a, b in pairs])
+            columns[name] = merged
+    return pl.DataFrame(columns)
 
 
 def _create_column(name: str, values: list[Any]) -> pl.Series:

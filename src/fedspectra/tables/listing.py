@@ -3,13 +3,16 @@
 import importlib.util
 import logging
 from pathlib import Path
-from typing import cast
+from typing import TYPE_CHECKING, cast
 
 from fedspectra.protocol.errors import InputError
 from fedspectra.tables.parts import Listing, Part, SkippedFile, Source, SpooledSource
 from fedspectra.tables.source import BankSource, Location, TableOptions
 from fedspectra.tables.sources.local import LocalSource, remove_linked_parts
 from fedspectra.tables.urls import Url
+
+if TYPE_CHECKING:
+    from fedspectra.tables.sources.kafka import KafkaSource
 
 logger = logging.getLogger(__name__)
 
@@ -78,6 +81,14 @@ def locate_spools(source: BankSource) -> dict[Path, Url]:
     urls = (each for each in source.list_locations() if isinstance(each, Url))
     spooled = (url for url in urls if url.scheme in ("kafka", "postgresql", "postgres"))
     return {cast("SpooledSource", open_source(url, source)).locate_spool(): url for url in spooled}
+
+
+def open_topics(source: BankSource) -> dict[Url, "KafkaSource"]:
+    """Return each topic of `source`, without accessing it."""
+    urls = (each for each in source.list_locations() if isinstance(each, Url))
+    return {
+        url: cast("KafkaSource", open_source(url, source)) for url in urls if url.scheme == "kafka"
+    }
 
 
 def _require_extra(location: Url, extra: str, module: str) -> None:

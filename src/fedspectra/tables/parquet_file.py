@@ -12,6 +12,7 @@ import pyarrow.parquet
 
 from fedspectra.protocol.errors import IncompleteFileError, InputError
 from fedspectra.tables.context import Decoder, FileContext
+from fedspectra.tables.json_records import group_aliases, merge_columns
 from fedspectra.tables.parts import MEMORY_POOL, Part, Projection
 
 _MAGIC = b"PAR1"
@@ -59,6 +60,9 @@ class ParquetFile:
         projection = part.projection or Projection()
         self._deleted_rows = np.frombuffer(projection.deleted_rows, np.int64)
         self.names = [name for name in self.names if name not in projection.hidden_columns]
+        self._groups = group_aliases(self.names, dict(projection.aliases))
+        for name, names in self._groups.items():
+            self.names = [*(each for each in self.names if each not in names), name]
         if projection.columns is not None:
             keys = {
                 key: field.name for field in fields for key in (field.name, _get_field_id(field))
@@ -74,7 +78,7 @@ class ParquetFile:
 
     def iter_decoders(self, columns: Sequence[str]) -> Iterator[Decoder]:
         """Yield the decoders of `columns` in row order, at least one."""
-        columns = [self._stored_names.get(name, name) for name in columns]
+        columns = self._list_stored_names(columns)
         batch_size = max(_MIN_BATCH_SIZE, _BATCH_CELL_COUNT // len(columns))
         sizes = _list_group_sizes(self._part, self._metadata)
         # A row group is decoded whole, and a very large one per thread would not fit.
@@ -97,13 +101,19 @@ class ParquetFile:
             is_kept[self._deleted_rows[first:stop] - start] = False
             frame = frame.filter(is_kept)
         names = {stored: name for name, stored in self._stored_names.items() if stored in frame}
-        return frame.rename(names) if names else frame
+        return merge_columns(frame.rename(names) if names else frame, self._groups)
+
+    def _list_stored_names(self, columns: Sequence[str]) -> list[str]:
+        groups = (
+            self._groups.get(name) or [self._stored_names.get(name, name)] for name in columns
+        )
+        return [name for names in groups for name in names]
 
     def read_together(
         self, parts: Sequence[Part], columns: Sequence[str], context: FileContext
     ) -> tuple[pl.DataFrame, list[int]]:
         """Return `columns` of all `parts`, which need this file's schema, and their row counts."""
-        tables, columns = [], [self._stored_names.get(name, name) for name in columns]
+        tables, columns = [], self._list_stored_names(columns)
         if len(self._deleted_rows) or any(p.projection != self._part.projection for p in parts):
             raise InputError(f"{self._part.name}: a file with deleted rows must be read by itself.")
         with _translate_errors(self._part):
@@ -115,7 +125,8 @@ class ParquetFile:
                     raise InputError(f"{part.name}: the schema is not that of {self._part.name}.")
                 tables.append(reader.read_all(indices, use_threads=False))
                 _check_row_count(len(tables[-1]), reader.metadata.num_rows)
-            return _import_table(pa.concat_tables(tables).combine_chunks()), [*map(len, tables)]
+            frame = _import_table(pa.concat_tables(tables).combine_chunks())
+            return merge_columns(frame, self._groups), [*map(len, tables)]
 
     def _stream_frames(self, columns: Sequence[str], batch_size: int) -> Iterator[pl.DataFrame]:
         if self._metadata is None:

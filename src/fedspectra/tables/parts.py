@@ -35,6 +35,8 @@ class Projection(msgspec.Struct, frozen=True):
     """The ascending indices of the file's deleted rows, as 64-bit integers."""
     hidden_columns: tuple[str, ...] = ()
     """The names of the file's columns that are none of the table's."""
+    aliases: tuple[tuple[str, str], ...] = ()
+    """The normalized name of each column that is read as another one, with that one's."""
 
 
 class Part(msgspec.Struct, frozen=True, cache_hash=True):
@@ -105,8 +107,9 @@ class Part(msgspec.Struct, frozen=True, cache_hash=True):
         if projection is None:
             return self
         fields = asdict(projection)
-        if not projection.hidden_columns:  # The revisions that release 0.4 has stored stay valid.
-            del fields["hidden_columns"]
+        for name in ("hidden_columns", "aliases"):
+            if not fields[name]:  # The revisions that release 0.4 has stored stay valid.
+                del fields[name]
         digest = xxhash.xxh3_64_hexdigest(msgspec.msgpack.encode(fields))
         return replace(self, revision=f"{self.revision}+{digest}", projection=projection)
 

@@ -4,6 +4,7 @@ import time
 
 import pytest
 
+from fedspectra.client.erasures import apply_erasures
 from fedspectra.client.standby.directives import load_directives, update_directives
 from tests.support.client.examples import create_version
 from tests.support.client.state_bank import ACCOUNT_COUNT, Machine
@@ -78,6 +79,13 @@ def test_examples_of_a_clock_that_was_ahead_expire_by_observed_time(bank, monkey
     )
 
 
+@pytest.fixture
+def omit_topic_ends(monkeypatch):
+    """As if the brokers did not answer `erase`."""
+    monkeypatch.setattr("fedspectra.tables.sources.kafka.KafkaSource.read_end", lambda _: None)
+
+
+@pytest.mark.usefixtures("omit_topic_ends")
 @pytest.mark.parametrize("is_rebooted", [False, True])
 def test_erasure_of_a_fast_clock_covers_exactly_the_earlier_records(
     machine, monkeypatch, tmp_path, is_rebooted
@@ -99,6 +107,7 @@ def test_erasure_of_a_fast_clock_covers_exactly_the_earlier_records(
         shutil.rmtree(machine.state / "spool")
 
 
+@pytest.mark.usefixtures("omit_topic_ends")
 def test_records_that_a_slow_clock_has_spared_are_erased_once_it_is_corrected(bank, monkeypatch):
     machine = Machine(bank)
     step_clock(monkeypatch, 7200)  # The true time, two hours after the latest version.
@@ -112,11 +121,6 @@ def test_records_that_a_slow_clock_has_spared_are_erased_once_it_is_corrected(ba
     assert "spool" not in machine.list_stores_with(50)
 
 
-@pytest.mark.xfail(
-    reason="a record counts as a new customer's by its own timestamp",
-    raises=AssertionError,
-    strict=True,
-)
 def test_erased_record_of_a_producer_that_was_ahead_is_not_read_again(machine):
     record = json.dumps({"src": 50, "dst": 51, "timestamp": int(get_time(14))})
     timestamp = int(1000 * (time.time() + 3600))
@@ -127,3 +131,24 @@ def test_erased_record_of_a_producer_that_was_ahead_is_not_read_again(machine):
     shutil.rmtree(machine.state / "spool")
     machine.ingest()
     assert "spool" not in machine.list_stores_with(50)
+
+
+@pytest.mark.parametrize("seconds", [300, STEP_SECONDS, -STEP_SECONDS])
+def test_erasure_covers_the_offsets_before_it_on_both_machines(
+    machine, monkeypatch, tmp_path, seconds
+):
+    standby = Machine(machine.bank, "standby")
+    machine.bank.deliver_week(range(ACCOUNT_COUNT))  # These records are not spooled yet.
+    step_clock(monkeypatch, seconds)
+    machine.run_command("erase", 50)
+    step_clock(monkeypatch, 0)
+    machine.bank.deliver_week(range(ACCOUNT_COUNT))
+    (path := tmp_path / "boot_id").write_text("another")
+    monkeypatch.setattr("fedspectra.tables.erasure_ages._BOOT_ID_PATH", path)
+    standby.ingest()  # It has not heard of the erasure yet.
+    update_directives(standby.state, lambda _: load_directives(machine.state))
+    assert not apply_erasures(standby.config).errors
+    for each in (machine, standby) * 2:
+        each.ingest()
+        assert sum(50 in row[:2] for row in each.read_spooled_rows()) == 4
+        shutil.rmtree(each.state / "spool")

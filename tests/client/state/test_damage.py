@@ -17,6 +17,7 @@ from fedspectra.protocol.wire import SignedHeader
 from tests.support.client.examples import create_version
 from tests.support.file_damage import DAMAGES
 from tests.support.learning.examples.streams import list_examples
+from tests.support.tables.kafka import forget_part_offsets
 
 
 def run_client(machine):
@@ -62,8 +63,10 @@ def test_damage_to_one_file_costs_at_most_its_own_content(machine, damage, caplo
             assert path in segments or scores.equals(expected_scores), path
             if path in parts or path in segments:
                 assert f"{path} is damaged" in caplog.text
+            if path in segments:
                 assert take_inventory(state).damaged_names == [str(path.relative_to(state))]
                 assert path.exists() == (damage is not DAMAGES[0])
+        assert path not in parts or path.read_bytes() == parts[path]
 
 
 def test_segments_are_kept_if_both_indexes_are_lost(machine, caplog):
@@ -91,10 +94,12 @@ def test_repaired_segment_returns_without_the_accounts_that_were_erased(machine)
 @pytest.mark.parametrize("is_rebuilt", [False, True])
 @pytest.mark.parametrize("index", [0, 1])
 def test_records_after_a_damaged_part_are_ingested(machine, index, is_rebuilt):
-    sorted(machine.state.glob("spool/*/part-*"))[index].write_bytes(b"damage")
+    forget_part_offsets(machine.state / "spool")
+    (path := sorted(machine.state.glob("spool/*/part-*"))[index]).write_bytes(b"damage")
     if is_rebuilt:
         shutil.rmtree(machine.state / "graphs")
     machine.bank.deliver_week(range(200))
     graphs = machine.ingest()
     assert graphs.current.graph.transfer_count == 400 * (3 - is_rebuilt)
     assert "is damaged" in graphs.store.read_problems()[0].message
+    assert take_inventory(machine.state).damaged_names == [str(path.relative_to(machine.state))]

@@ -7,7 +7,17 @@ import time
 import confluent_kafka
 import psutil
 
+from fedspectra.tables.sources.spool import lock_spool_directory
+
 _HANDLE = ctypes.c_void_p
+
+
+def forget_part_offsets(root):
+    """Make the parts of the spools in `root` irreplaceable, like those of release 0.4."""
+    for directory in root.iterdir():
+        with lock_spool_directory(directory) as spool:
+            spool.record.topic.part_offsets = {}
+            spool.commit()
 
 
 class MockCluster:

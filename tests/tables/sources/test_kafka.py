@@ -14,9 +14,10 @@ from fedspectra.client.config import load_client_config
 from fedspectra.graph.store import GraphStore
 from fedspectra.protocol.errors import InputError
 from fedspectra.tables import list_location, list_parts, parse_url
-from fedspectra.tables.sources import kafka, spool
+from fedspectra.tables.sources import kafka, kafka_log, spool
 from tests.support.file_damage import DAMAGES
 from tests.support.guides import ingest_documented_source
+from tests.support.tables.kafka import forget_part_offsets
 from tests.support.tables.servers import find_free_ports
 
 
@@ -86,7 +87,7 @@ def test_latest_label_record_applies(bank):
 
 @pytest.mark.parametrize("commit_count", range(4))
 def test_failed_commit_of_the_spool_loses_and_repeats_no_record(bank, monkeypatch, commit_count):
-    monkeypatch.setattr(kafka, "_POLL_RECORD_COUNT", 2)
+    monkeypatch.setattr(kafka_log, "_POLL_RECORD_COUNT", 2)
     monkeypatch.setattr(kafka, "_PART_RECORD_COUNT", 2)
     bank.send_amounts(range(8))
     writers = iter([*[spool.write_record] * commit_count, Mock(side_effect=OSError("full"))])
@@ -138,7 +139,7 @@ def test_outage_is_reported_and_loses_no_row(bank, monkeypatch):
     bank.send_amounts([2])
     with monkeypatch.context() as patch, suppress(InputError):
         error = KafkaException(KafkaError(KafkaError.BROKER_NOT_AVAILABLE))
-        patch.setattr(kafka, "_iter_batches", Mock(side_effect=error))
+        patch.setattr(kafka_log.TopicLog, "iter_batches", Mock(side_effect=error))
         bank.ingest_tables()
     assert "cannot read the topic" in bank.store.read_problems()[0].message
     assert bank.store.get_latest().transfer_count == 1
@@ -152,6 +153,7 @@ def test_damaged_part_is_reported_and_costs_no_other_rows(bank, damage):
         bank.ingest_tables()
     path = bank.list_transfers().parts[1].path
     content = path.read_bytes()
+    forget_part_offsets(path.parent.parent)
     bank.send_amounts([3])
     with damage(path):
         assert bank.ingest_tables().transfer_count == 4

@@ -1,11 +1,13 @@
 """A topic's records are read once and as they were written, and a bad one costs only itself."""
 
+import json
+import random
 import time
 from contextlib import closing
 
 import polars as pl
 import pytest
-from confluent_kafka import KafkaError
+from confluent_kafka import KafkaError, Producer
 from msgspec.structs import replace
 
 from fedspectra.client.inspection import inspect_source
@@ -36,8 +38,8 @@ class Bank:
         pl.DataFrame({"src": [1], "dst": [2]}).write_parquet(directory / "transfers")
         self.source = BankSource(accounts=directory / "accounts", transfers=directory / "transfers")
 
-    def create_url(self, table):
-        url = f"kafka://{self.cluster.address}/{table}?interval_seconds=0"
+    def create_url(self, table, parameters=""):
+        url = f"kafka://{self.cluster.address}/{table}?interval_seconds=0{parameters}"
         return parse_url(url, self.directory / "spool")
 
     def set_options(self, **options):
@@ -183,13 +185,14 @@ def test_recreated_topic_is_read_from_its_start(bank, first_count):
     assert bank.read_amounts() == [*range(1, 12)]
 
 
-def test_topic_that_repeats_read_records_at_other_offsets_stays_reported(bank):
+def test_topic_with_a_new_record_between_spooled_ones_stays_reported(bank):
     bank.ingest_records(create_transfers([1, 2, 3]), age_seconds=60)
+    bank.ingest_records(create_transfers([4]), age_seconds=40)
     bank.cluster.recreate_topic("transfers")
-    for amounts, age_seconds in (([2, 3], 90), ([4, 5, 6], 0)):
-        with pytest.raises(InputError, match="created again or truncated"):
+    for amounts, age_seconds in (([2, 9, 3], 50), ([5, 6], 0)):
+        with pytest.raises(InputError, match="new record at offset 1, before a spooled one at 2"):
             bank.ingest_records(create_transfers(amounts), age_seconds=age_seconds)
-    assert bank.store.get_latest().transfer_count == 3
+    assert bank.store.get_latest().transfer_count == 4
 
 
 def test_topics_whose_brokers_are_a_parameter_have_separate_spools(bank):
@@ -297,9 +300,6 @@ def test_renamed_key_of_accounts_is_reported_until_it_returns(bank, table, name)
         )
 
 
-@pytest.mark.xfail(
-    reason="only offsets tell which records are read", raises=InputError, strict=True
-)
 def test_mirror_with_other_offsets_is_read_after_the_spooled_records(bank):
     bank.ingest_records(create_transfers([1, 2, 3]), age_seconds=60)
     bank.cluster.recreate_topic("transfers")
@@ -319,10 +319,82 @@ def test_decimal_comma_spares_the_numbers_that_release_0_4_has_spooled(bank):
     assert bank.read_amounts() == [1.125, 3]
 
 
-@pytest.mark.xfail(reason="the spool lacks each part's offsets", raises=AssertionError, strict=True)
-def test_damaged_part_is_read_again_from_the_topic(bank):
-    for amount in (1, 2):
-        bank.ingest_records(create_transfers([amount]))
-    min(bank.directory.glob("spool/*/part-*")).write_bytes(b"damage")
-    bank.ingest_records(create_transfers([3]))
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_damaged_part_is_read_again_from_the_topic(bank, is_deleted):
+    for amounts in ([1, 2], [4, 5]):
+        bank.cluster.send_records("transfers", [*create_transfers(amounts[:1]), b"["], partition=1)
+        bank.ingest_records(create_transfers(amounts[1:]))
+    path = min(bank.directory.glob("spool/*/part-*"))
+    expected_rows = pl.read_parquet(path)
+    path.write_bytes(b"damage")
+    if is_deleted:
+        bank.cluster.delete_records("transfers", 1)
+    assert bank.ingest_records(create_transfers([6])).transfer_count == 5
+    assert len(bank.store.read_problems()) == is_deleted
+    assert is_deleted or pl.read_parquet(path).equals(expected_rows)
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_lagging_mirror_or_truncated_topic_gives_each_record_once(bank, seed):
+    rng, start_time = random.Random(seed), int(1000 * time.time()) - 100_000
+    records = [(rng.randrange(2), rng.randrange(4), start_time + 10 * n) for n in range(24)]
+
+    def ingest_range(start, stop):
+        for partition, amount, timestamp in records[start:stop]:
+            value = json.dumps(create_transfers([amount + 10 * partition])[0])
+            producer.produce("transfers", value, partition=partition, timestamp=timestamp)
+        assert producer.flush(30) == 0
+        bank.ingest_records([])
+
+    producer = Producer({"bootstrap.servers": bank.cluster.address, "log_level": 0})
+    ingest_range(0, 16)
+    bank.cluster.recreate_topic("transfers")
+    producer = Producer({"bootstrap.servers": bank.cluster.address, "log_level": 0})
+    ingest_range(rng.randrange(1, 6), lag := rng.randrange(8, 14))
+    ingest_range(16 if seed % 2 else lag, 20)
+    ingest_range(20, 24)
+    assert bank.read_amounts() == [amount + 10 * partition for partition, amount, _ in records]
+
+
+def test_mirror_repeats_no_expired_record(bank):
+    url, ages = bank.create_url("transfers", "&window_seconds=4000"), [9000, 3000, 60]
+    bank.set_options(transfers=url)
+    for amount in range(3):
+        bank.cluster.send_records("transfers", create_transfers([amount]), age_seconds=ages[amount])
+        bank.read_amounts()
+    bank.cluster.recreate_topic("transfers")
+    for amount, age_seconds in enumerate([9030, 3030, 90, 0]):
+        bank.cluster.send_records("transfers", create_transfers([amount]), age_seconds=age_seconds)
+    assert bank.read_amounts() == [1, 2, 3]
+
+
+@pytest.mark.parametrize("setting", ["columns", "early columns", "renamed_keys"])
+def test_values_of_a_renamed_key_are_read_once_the_settings_have_it(bank, setting):
+    bank.ingest_records([{"src": 1, "dst": 2, "amount": 1}] * 20)
+    if setting == "early columns":
+        bank.set_options(columns={"amount": "value"})
+    bank.ingest_records([{"src": 1, "amount": 2.5}, *[{"src": 1, "Value": "3"}] * 20])
+    bank.ingest_records([{"src": 1, "dst": 2, "value": 4}] * 20)
+    if setting == "renamed_keys":
+        assert "renamed_keys=value:amount" in bank.store.read_problems()[0].message
+        bank.set_options(transfers=bank.create_url("transfers", "&renamed_keys=value:amount"))
+    else:
+        bank.set_options(columns={"amount": "value"})
+    (transfers,) = (bank.store.ingest(bank.source) or bank.store.get_latest()).iter_transfers()
+    assert transfers.amount.tolist() == [1] * 20 + [2.5] + [3] * 20 + [4] * 20
     assert bank.store.read_problems() == ()
+
+
+def test_values_of_a_renamed_feature_are_read(bank):
+    bank.set_options(features=("age",), account_updates=True)
+    for key, name in enumerate(("age", "years")):
+        bank.ingest_records([{"account_id": key + 1, name: 30 + key}], "accounts")
+    bank.set_options(accounts=bank.create_url("accounts", "&renamed_keys=years:age"))
+    assert bank.store.ingest(bank.source).features.tolist() == [[30], [31]]
+
+
+def test_earlier_key_with_another_meaning_fills_no_empty_value(bank):
+    bank.ingest_records([{"src": 1, "dst": 2, "amount": 1, "euros": 2}, {"src": 1, "amount": 3}])
+    bank.set_options(columns={"amount": "euros"})
+    (transfers,) = bank.store.ingest(bank.source).iter_transfers()
+    assert str(transfers.amount.tolist()) == "[2.0, nan]"

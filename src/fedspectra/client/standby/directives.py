@@ -47,7 +47,12 @@ class Directives(msgspec.Struct, frozen=True, kw_only=True):
         oldest = confirmed_time - _ERASURE_LIFETIME
         # Of an erasure's corrections, the earliest applies. Release 0.4 returns it without any.
         ordered = sorted(self.erasures + other.erasures, key=lambda e: (-e.cutoff, e.earliest_at))
-        erasures = {each.erasure_id: each for each in ordered if each.erased_at > oldest}
+        ends = {each.erasure_id: each.topic_ends for each in ordered if each.topic_ends}
+        erasures = {
+            each.erasure_id: replace(each, topic_ends=ends.get(each.erasure_id, ()))
+            for each in ordered
+            if each.erased_at > oldest
+        }
         return Directives(
             erasures=tuple(sorted(map(compact_erasure, erasures.values()))),
             pin=max(self.pin, other.pin, key=lambda pin: pin.changed_at),
@@ -57,17 +62,28 @@ class Directives(msgspec.Struct, frozen=True, kw_only=True):
         )
 
     def select_shared_erasures(self) -> tuple[Erasure, ...]:
-        """Return the erasures that fit the replicas' limit. Newer ones are chosen first."""
+        """Return the erasures that fit the replicas' limit. Newer ones are chosen first.
+
+        Their `topic_ends` get only the space that is left, so that they displace no id.
+        """
         erasures, remaining = [], MAX_DIRECTIVES_BYTES - 2 * PADDING_BYTES
         for erasure in reversed(self.erasures):
-            if (size := len(msgspec.json.encode(erasure)) + 1) <= remaining:
+            if (size := len(msgspec.json.encode(replace(erasure, topic_ends=()))) + 1) <= remaining:
                 erasures.append(erasure)
                 remaining -= size
+        for index, erasure in enumerate(erasures):
+            brief = replace(erasure, topic_ends=())
+            size = len(msgspec.json.encode(erasure)) - len(msgspec.json.encode(brief))
+            if size <= remaining:
+                remaining -= size
+            else:
+                erasures[index] = brief
         return tuple(reversed(erasures))
 
     def describe_unshared_erasures(self) -> str | None:
         """Return a warning about the erasures that exceed the replicas' limit, if there are any."""
-        if not (unshared := sorted({*self.erasures} - {*self.select_shared_erasures()})):
+        shared_ids = {each.erasure_id for each in self.select_shared_erasures()}
+        if not (unshared := [each for each in self.erasures if each.erasure_id not in shared_ids]):
             return None
         first, last = (f"{datetime.fromtimestamp(unshared[i].erased_at, UTC):%F}" for i in (0, -1))
         return (

@@ -9,27 +9,32 @@ import logging
 import math
 import os
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import closing, contextmanager
+from itertools import chain
 from pathlib import Path
 from typing import Any
 
 import polars as pl
-from confluent_kafka import Consumer, KafkaError, KafkaException, TopicPartition
+from confluent_kafka import Consumer, KafkaException, TopicPartition
 
 from fedspectra.protocol.errors import InputError
 from fedspectra.tables.columns import normalize_name
 from fedspectra.tables.erasure_ages import correct_erasure_times
-from fedspectra.tables.erasures import Erasure, load_erasures
-from fedspectra.tables.json_records import Record, create_frame, decode_record, list_columns
+from fedspectra.tables.erasures import Erasure, TopicEnd, load_erasures
+from fedspectra.tables.json_records import create_frame, list_columns
 from fedspectra.tables.parts import Listing, SkippedFile
 from fedspectra.tables.source import TableOptions
-from fedspectra.tables.sources.kafka_log import TopicLog, check_consumer_error, describe_message
-from fedspectra.tables.sources.spool import POSITION_COLUMNS, Spool
-from fedspectra.tables.sources.spool_erasure import erase_rows, find_erased_rows
+from fedspectra.tables.sources.kafka_log import TopicLog, describe_message
+from fedspectra.tables.sources.kafka_overlap import restart_log, skip_spooled_records
+from fedspectra.tables.sources.kafka_records import DecodedMessages, decode_messages
+from fedspectra.tables.sources.key_aliases import parse_renamed_keys, update_key_aliases
+from fedspectra.tables.sources.spool import POSITION_COLUMNS, OffsetRanges, Spool
+from fedspectra.tables.sources.spool_erasure import ErasureFilter, erase_rows, get_topic_end
 from fedspectra.tables.sources.spooled_table import (
     IdReader,
     SpooledTable,
+    compute_identity,
     copy_source_spool,
     lock_source_spool,
 )
@@ -38,8 +43,6 @@ from fedspectra.tables.urls import Url
 logger = logging.getLogger(__name__)
 
 _TIMEOUT = 10.0
-_POLL_TIMEOUT = 0.05
-_POLL_RECORD_COUNT = 10_000
 _PART_RECORD_COUNT = 200_000
 _REPORTED_OFFSET_COUNT = 10
 _BROKER_PROPERTIES = ("bootstrap.servers", "metadata.broker.list")
@@ -53,21 +56,23 @@ _CONSUMER_PROPERTIES = {
 
 
 class KafkaSource:
-    """`url` is kafka://BROKERS/TOPIC, with `interval_seconds`, `window_seconds` and properties."""
+    """`url` is kafka://BROKERS/TOPIC, with the parameters of docs/sources.md."""
 
     def __init__(self, url: Url, options: TableOptions) -> None:
         address, parameters = url.split_query()
         brokers, _, self._topic = address.partition("/")
-        self._url, self._options = url, options
+        self._url, self._options, self._id_reader = url, options, IdReader(url, options)
         try:
             self._interval = float(parameters.pop("interval_seconds", 300))
             self._window = float(parameters.pop("window_seconds", math.inf))
+            self._renamed_keys = parse_renamed_keys(parameters.pop("renamed_keys", ""))
             if not brokers or not self._topic or "@" in url.remainder or not self._window > 0:
                 raise ValueError
         except ValueError:
             raise InputError(
                 f"{url}: invalid URL. Write kafka://HOST:PORT/TOPIC, with interval_seconds, a "
-                "positive window_seconds or librdkafka's properties as percent-encoded parameters."
+                "positive window_seconds, renamed_keys=NEW:OLD,NEW:OLD or librdkafka's properties "
+                "as percent-encoded parameters."
             ) from None
         self._commits_offsets = "group.id" in parameters and url.spool_directory is not None
         defaults = {"bootstrap.servers": brokers, "group.id": "fedspectra"}
@@ -84,6 +89,7 @@ class KafkaSource:
                 copy_source_spool(self._url, str(self._url), self._selection)
             with self._lock_spool() as spool:
                 _merge_stored_spellings(spool)
+                self._update_key_aliases(spool)
                 if not 0 <= time.time() - spool.record.updated_at < self._interval:
                     self._update_spool(spool)
                 return self._list_spool(spool)
@@ -96,6 +102,27 @@ class KafkaSource:
         """Return the directory of the topic's spool."""
         with lock_source_spool(self._url, str(self._url), self._selection) as spool:
             return spool.directory
+
+    def read_end(self) -> TopicEnd | None:
+        """Return the present end of the topic, or None if the brokers do not answer."""
+        with self._log_failure(), closing(Consumer(self._properties)) as consumer:
+            log = TopicLog(consumer, self._topic, _TIMEOUT)
+            return log.describe_end(compute_identity(self._selection))
+        return None
+
+    def match_erasures(self, spool: Spool, erasures: Sequence[Erasure]) -> None:
+        """Record in the topic's `spool` whose `TopicEnd` applies to it, if the brokers answer."""
+        with self._log_failure():
+            self._match_erasures(spool, erasures)
+            spool.commit()
+
+    @contextmanager
+    def _log_failure(self) -> Iterator[None]:
+        try:
+            yield
+        except (KafkaException, OSError) as error:
+            message = "Cannot check the offsets of %s (%s), so the erasure goes by timestamps"
+            logger.warning(message, self._url, self._redact_error(error))
 
     @contextmanager
     def _lock_spool(self) -> Iterator[Spool]:
@@ -125,13 +152,24 @@ class KafkaSource:
             skipped.append(SkippedFile(f"{state.missed_count:,} offsets of {self._url}", reason))
         return Listing(parts, skipped)
 
+    def _update_key_aliases(self, spool: Spool) -> None:
+        is_first = not spool.record.topic.role_keys and not self._renamed_keys
+        if update_key_aliases(spool, self._options, self._renamed_keys):
+            # An id under a key that was not read has escaped the erasures so far.
+            if not is_first and spool.record.parts and (erasures := self._load_erasures(spool)):
+                erase_rows(spool, self._id_reader, erasures)
+            spool.commit()
+
     def _update_spool(self, spool: Spool) -> None:
         state, started_at = spool.record.topic, time.time()
         latest_times: dict[int, int] = {}
-        if state.provisional_erasures:
-            self._load_erasures(spool)
         with closing(Consumer(self._properties)) as consumer:
-            for messages in _iter_batches(consumer, self._assign_partitions(consumer, spool)):
+            log = TopicLog(consumer, self._topic, _TIMEOUT)
+            self._follow_log(log, spool)
+            if state.provisional_erasures:
+                self._load_erasures(spool)
+            self._replace_damaged_parts(log, spool)
+            for messages in log.iter_batches(_find_unread_ranges(log, spool), _PART_RECORD_COUNT):
                 latest_times |= self._spool_messages(messages, spool)
                 spool.commit()
             if latest_times:  # An idle partition does not delay the expiry.
@@ -151,29 +189,50 @@ class KafkaSource:
                     cause = self._redact_error(error)
                     logger.warning("Cannot commit the offsets of %s: %s", self._url, cause)
 
-    def _assign_partitions(self, consumer: Consumer, spool: Spool) -> dict[int, int]:
-        """Assign the partitions that have unread records, and return the end offset of each."""
-        state, log = spool.record.topic, TopicLog(consumer, self._topic, _TIMEOUT)
+    def _follow_log(self, log: TopicLog, spool: Spool) -> None:
+        """Move the offsets of `spool` to its first unread records, if `log` is another one."""
         if difference := log.find_difference(spool.record):
             spool.commit()
-            if not log.follows_spool(spool.record):
-                raise InputError(
-                    f"{self._url}: {difference}, so the topic was created again or truncated. Its "
-                    "records are read once all are later than those in the spool. If they include "
-                    f"those, as a mirror's do, delete {spool.directory} to read the topic anew."
-                )
-            logger.warning("Reading %s from its start, because %s", self._url, difference)
-            state.offsets, state.last_records = dict.fromkeys(log.ranges, 0), {}
-        assignments, end_offsets, is_first_read = [], {}, not state.offsets
-        for index, (low, high) in log.ranges.items():
-            offset = state.offsets.get(index, low if is_first_read else 0)
-            state.missed_count += max(low - offset, 0)
-            state.offsets[index] = offset = max(offset, low)
-            if offset < high:
-                assignments.append(TopicPartition(self._topic, index, offset))
-                end_offsets[index] = high
-        consumer.assign(assignments)
-        return end_offsets
+            restart_log(log, spool)
+
+        def has_row(message: Any) -> bool:
+            decoded = decode_messages([message], int(1000 * time.time()))
+            return len(self._remove_erased_rows(decoded, spool)) > 0
+
+        expiry_time = 1000 * ((spool.record.topic.watermark or 0) - self._window)
+        if conflict := skip_spooled_records(log, spool, expiry_time, has_row):
+            raise InputError(
+                f"{self._url}: the topic was created again or truncated, and {conflict}. If it "
+                f"has all records that you need, delete {spool.directory} to read it anew."
+            )
+        if difference:
+            logger.warning("Reading %s after its spooled records: %s", self._url, difference)
+
+    def _replace_damaged_parts(self, log: TopicLog, spool: Spool) -> None:
+        """Write each damaged part again, if `log` still has all its records."""
+        for name in spool.list_damaged_names():
+            if not (offsets := spool.record.topic.part_offsets.get(name)):
+                continue
+            ranges = offsets.unpack_ranges()
+            if any(start < log.ranges[index][0] for index, (start, _) in ranges.items()):
+                continue
+            messages = chain.from_iterable(log.iter_batches(ranges, _PART_RECORD_COUNT))
+            own = [each for each in messages if each.offset() < ranges[each.partition()][1]]
+            if len(own) == offsets.record_count:
+                decoded = decode_messages(own, spool.record.parts[name].max_cursor)
+                spool.write_part(name, self._remove_erased_rows(decoded, spool))
+                message = "%s is damaged, so it was read again from %s"
+                logger.warning(message, spool.directory / name, self._url)
+
+    def _match_erasures(self, spool: Spool, erasures: Sequence[Erasure]) -> None:
+        """Set the `erasure_matches` of `spool` that `erasures` lack, unless its log has changed."""
+        matches = spool.record.topic.erasure_matches
+        ends = {e.erasure_id: end for e in erasures if (end := get_topic_end(e, spool.record))}
+        if names := ends.keys() - matches.keys():
+            with closing(Consumer(self._properties)) as consumer:
+                log = TopicLog(consumer, self._topic, _TIMEOUT)
+                if not log.find_difference(spool.record):
+                    matches.update((name, log.has_end(ends[name])) for name in names)
 
     def _load_erasures(self, spool: Spool, latest_time: float = 0.0) -> tuple[Erasure, ...]:
         """Return the erasures as of the records up to the Unix time `latest_time`.
@@ -185,60 +244,57 @@ class KafkaSource:
         if not (root := self._url.spool_directory or self._url.copied_directory):
             return ()
         recorded, state = load_erasures(root.parent), spool.record.topic
+        self._match_erasures(spool, recorded)
+        for name in state.erasure_matches.keys() - {each.erasure_id for each in recorded}:
+            del state.erasure_matches[name]
         spooled_times = (part.max_cursor / 1000 for part in spool.record.parts.values())
         erasures = correct_erasure_times(root.parent, recorded, max([latest_time, *spooled_times]))
         provisional = {each.erasure_id for each in {*erasures} - {*recorded}}
         if ended := state.provisional_erasures - provisional:
             refuted = [e for e in erasures if not e.corrected_at and e.erasure_id in ended]
-            if refuted and erase_rows(spool, IdReader(self._url, self._options), refuted)[1]:
+            if refuted and erase_rows(spool, self._id_reader, refuted)[1]:
                 provisional |= ended  # A damaged part can be restored.
         state.provisional_erasures = provisional
         return erasures
 
+    def _remove_erased_rows(self, decoded: DecodedMessages, spool: Spool) -> pl.DataFrame:
+        """Return the rows of `decoded` that no erasure covers."""
+        rows, times = decoded.rows, decoded.written_times
+        if not len(rows):
+            return rows
+        erasures = self._load_erasures(spool, times.to_numpy().max() / 1000)
+        erased = ErasureFilter(erasures, spool.record, self._id_reader)
+        return rows.filter(~erased.find_rows(rows, times, decoded.offsets))
+
     def _spool_messages(self, messages: list[Any], spool: Spool) -> dict[int, int]:
         """Add `messages` as a part. Return each partition's latest time in Unix milliseconds."""
-        state = spool.record.topic
-        positions = pl.DataFrame(
-            {
-                "partition": [message.partition() for message in messages],
-                "offset": [message.offset() for message in messages],
-                "time": [message.timestamp()[1] for message in messages],
-            }
-        ).with_row_index()
-        written_times = positions["time"]
-        # Sorting by this time keeps the order within each partition.
-        time_ms = pl.col("time").clip(upper_bound=int(1000 * time.time()))
-        positions = positions.with_columns(time_ms.cum_max().over("partition"))
-        records = [*map(_decode_message, messages)]
-        is_object = pl.Series([*map(bool, records)])
-        if len(accepted := positions.filter(is_object).sort("time", "index")):
-            rows = create_frame([records[index] for index in accepted["index"]])
-            hidden = dict(
-                zip(POSITION_COLUMNS, accepted["partition", "offset", "time"], strict=True)
-            )
-            times = written_times[accepted["index"]]
-            erasures = self._load_erasures(spool, times.to_numpy().max() / 1000)
-            is_erased = find_erased_rows(rows, times, IdReader(self._url, self._options), erasures)
-            rows = rows.with_columns(**hidden).filter(~is_erased)
-            spool.add_part(rows, accepted["time"][0], accepted["time"][-1])
-        malformed = positions.filter(~is_object)
+        state, decoded = spool.record.topic, decode_messages(messages, int(1000 * time.time()))
+        if len(decoded.rows):
+            times = decoded.rows[POSITION_COLUMNS[2]]
+            name = spool.add_part(self._remove_erased_rows(decoded, spool), times[0], times[-1])
+            state.part_offsets[name] = decoded.offsets
+        malformed = decoded.positions.filter(~pl.col("is_object"))["partition", "offset"]
         state.malformed_count += len(malformed)
-        for _, partition, offset, _ in malformed.tail(_REPORTED_OFFSET_COUNT).rows():
+        for partition, offset in malformed.tail(_REPORTED_OFFSET_COUNT).rows():
             state.malformed_offsets.append(f"partition {partition} offset {offset}")
         del state.malformed_offsets[:-_REPORTED_OFFSET_COUNT]
-        latest = positions.group_by("partition").agg(pl.max("index", "offset", "time"))
+        latest = decoded.positions.group_by("partition").agg(pl.max("index", "offset", "time"))
         for partition, index, offset, _ in latest.rows():
             state.offsets[partition] = offset + 1
             state.last_records[partition] = describe_message(messages[index])
         return dict(latest.select("partition", "time").rows())
 
 
-def _decode_message(message: Any) -> Record:
-    """Return the JSON object in the value of `message`, or else an empty one."""
-    try:
-        return decode_record(message.value() or b"")
-    except ValueError:
-        return {}
+def _find_unread_ranges(log: TopicLog, spool: Spool) -> OffsetRanges:
+    """Return the offsets of `log` after those of `spool`, and count any that `log` has deleted."""
+    state, ranges = spool.record.topic, {}
+    is_first_read = not state.offsets
+    for index, (low, high) in log.ranges.items():
+        offset = state.offsets.get(index, low if is_first_read else 0)
+        state.missed_count += max(low - offset, 0)
+        state.offsets[index] = max(offset, low)
+        ranges[index] = state.offsets[index], high
+    return ranges
 
 
 def _merge_stored_spellings(spool: Spool) -> None:
@@ -254,26 +310,3 @@ def _merge_stored_spellings(spool: Spool) -> None:
             spool.write_part(name, create_frame(records, merged.values()))
     spool.record.topic.columns = []
     spool.commit()
-
-
-def _iter_batches(consumer: Any, end_offsets: dict[int, int]) -> Iterator[list[Any]]:
-    """Yield the assigned partitions' messages, at least up to their `end_offsets`."""
-    unfinished, deadline = {*end_offsets}, time.monotonic() + _TIMEOUT
-    batch: list[Any] = []
-    while unfinished:
-        if messages := consumer.consume(_POLL_RECORD_COUNT, _POLL_TIMEOUT):
-            deadline = time.monotonic() + _TIMEOUT
-        elif time.monotonic() > deadline:
-            raise TimeoutError(f"partitions {sorted(unfinished)} sent nothing for {_TIMEOUT:g} s")
-        for message in messages:
-            if (error := message.error()) is None:
-                batch.append(message)
-            elif error.code() == KafkaError._PARTITION_EOF:
-                unfinished.discard(message.partition())  # A transaction's marker is no message.
-            else:
-                check_consumer_error(error)
-        positions = consumer.position(consumer.assignment())
-        unfinished -= {p.partition for p in positions if p.offset >= end_offsets[p.partition]}
-        if batch and (len(batch) >= _PART_RECORD_COUNT or not unfinished):
-            yield batch
-            batch, deadline = [], time.monotonic() + _TIMEOUT

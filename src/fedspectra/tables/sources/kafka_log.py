@@ -1,18 +1,21 @@
-"""Decides whether a topic is still the log that a spool was read from.
+"""Reads ranges of a topic, and decides whether it is still the log that a spool was read from.
 
 Offsets start again in a topic that is created again, and after an unclean leader election. A
 consumer is told of neither between two runs, so it fetches each partition's last record again.
 """
 
 import time
+from collections.abc import Iterator
 from typing import Any
 
 import xxhash
 from confluent_kafka import KafkaError, KafkaException, TopicPartition
 
-from fedspectra.tables.sources.spool import LastRecord, SpoolRecord
+from fedspectra.tables.erasures import LastRecord, TopicEnd
+from fedspectra.tables.sources.spool import OffsetRanges, SpoolRecord, TopicState
 
 _POLL_TIMEOUT = 0.01
+_BATCH_POLL_TIMEOUT = 0.05
 _POLL_RECORD_COUNT = 10_000
 
 
@@ -24,11 +27,49 @@ class TopicLog:
         metadata = consumer.list_topics(topic, timeout).topics[topic]
         if metadata.error:
             raise KafkaException(metadata.error)
-        self.ranges: dict[int, tuple[int, int]] = {
+        self.ranges: OffsetRanges = {
             index: consumer.get_watermark_offsets(TopicPartition(topic, index), timeout)
-            for index in metadata.partitions
+            for index in sorted(metadata.partitions)
         }
-        """By partition, the first offset and the one after the last."""
+
+    def iter_batches(self, ranges: OffsetRanges, record_count: int) -> Iterator[list[Any]]:
+        """Yield the messages of `ranges`, and possibly later ones, about `record_count` at once."""
+        consumer, deadline = self._consumer, time.monotonic() + self._timeout
+        unfinished = {index for index, (start, stop) in ranges.items() if start < stop}
+        consumer.assign([TopicPartition(self._topic, i, ranges[i][0]) for i in unfinished])
+        batch: list[Any] = []
+        while unfinished:
+            if messages := consumer.consume(_POLL_RECORD_COUNT, _BATCH_POLL_TIMEOUT):
+                deadline = time.monotonic() + self._timeout
+            elif time.monotonic() > deadline:
+                raise TimeoutError(
+                    f"partitions {sorted(unfinished)} sent nothing for {self._timeout:g} s"
+                )
+            last_offsets = {}  # The consumer's positions may be those of an earlier assignment.
+            for message in messages:
+                if (error := message.error()) is None:
+                    batch.append(message)
+                    last_offsets[message.partition()] = message.offset()
+                elif error.code() == KafkaError._PARTITION_EOF:
+                    unfinished.discard(message.partition())  # A transaction's marker is no message.
+                else:
+                    check_consumer_error(error)
+            unfinished -= {i for i, offset in last_offsets.items() if offset + 1 >= ranges[i][1]}
+            if batch and (len(batch) >= record_count or not unfinished):
+                yield batch
+                batch, deadline = [], time.monotonic() + self._timeout
+
+    def describe_end(self, identity: str) -> TopicEnd:
+        """Return the present end of the topic, whose spool has `identity`."""
+        # The last offset may be that of a transaction's marker.
+        offsets = {index: max(low, high - 2) for index, (low, high) in self.ranges.items()}
+        records = sorted(self._fetch_records(offsets).items())
+        return TopicEnd(identity, tuple(high for _, high in self.ranges.values()), tuple(records))
+
+    def has_end(self, end: TopicEnd) -> bool:
+        """Return whether nothing contradicts that `end` was an end of this log."""
+        state = TopicState(dict(enumerate(end.offsets)), dict(end.last_records))
+        return self.find_difference(SpoolRecord(topic=state)) is None
 
     def find_difference(self, spool: SpoolRecord) -> str | None:
         """Return how the topic contradicts what `spool` has read, or None if it does not."""
@@ -59,14 +100,9 @@ class TopicLog:
             elif fetched[index].digest != record.digest:
                 return f"partition {index} has another record at offset {record.offset}"
         for index, first in self._fetch_records(absent).items():
-            if first.offset < known[index].offset and first.time > _find_end_time(spool):
+            if first.offset < known[index].offset and first.time > find_end_time(spool):
                 return f"partition {index} has a new record at offset {first.offset}"
         return None
-
-    def follows_spool(self, spool: SpoolRecord) -> bool:
-        """Return whether the topic has records, and all partitions start after those of `spool`."""
-        firsts = self._fetch_records({index: low for index, (low, _) in self.ranges.items()})
-        return bool(firsts) and min(each.time for each in firsts.values()) > _find_end_time(spool)
 
     def _fetch_records(self, offsets: dict[int, int]) -> dict[int, LastRecord]:
         """Return the first record from its offset on, for each partition that has one."""
@@ -105,7 +141,7 @@ def check_consumer_error(error: KafkaError) -> None:
         raise KafkaException(error)
 
 
-def _find_end_time(spool: SpoolRecord) -> int:
+def find_end_time(spool: SpoolRecord) -> int:
     """Return the latest time of a record that `spool` has read, in Unix milliseconds."""
     times = [record.time for record in spool.topic.last_records.values()]
     return max([*times, *(part.max_cursor for part in spool.parts.values())], default=0)

@@ -55,13 +55,13 @@ def count_keys(rows: pl.DataFrame, used_names: Collection[str]) -> KeyCounts:
         exclusive_keys = {
             key: (other.head(first_row).count(), int((is_present & other.is_null()).sum()))
             for key, other in used.items()
-            if other[first_row] in (None, column[first_row]) and not _has_conflict(column, other)
+            if other[first_row] in (None, column[first_row]) and not has_conflict(column, other)
         }
         unused[name] = UnusedKey(first_row, column.count(), exclusive_keys)
     return KeyCounts(len(rows), {name: column.count() for name, column in used.items()}, unused)
 
 
-def _has_conflict(first: pl.Series, second: pl.Series) -> bool:
+def has_conflict(first: pl.Series, second: pl.Series) -> bool:
     """Return whether a row has different values in the two columns."""
     if first.dtype != second.dtype:
         first, second = first.cast(pl.String), second.cast(pl.String)

@@ -7,11 +7,13 @@ from collections.abc import Iterator
 from contextlib import AbstractContextManager, contextmanager, suppress
 from functools import cache
 from pathlib import Path
-from typing import Literal
+from typing import Literal, Self
 
 import msgspec
+import numpy as np
 import polars as pl
 import xxhash
+import zstandard
 
 from fedspectra.system.files import create_directory
 from fedspectra.system.records import (
@@ -21,6 +23,7 @@ from fedspectra.system.records import (
     read_record,
     write_record,
 )
+from fedspectra.tables.erasures import LastRecord
 from fedspectra.tables.parts import Part
 from fedspectra.tables.sources.renamed_keys import KeyCounts
 from fedspectra.tables.sources.spool_parts import (
@@ -32,8 +35,15 @@ from fedspectra.tables.sources.spool_parts import (
 
 _RECORD_NAME = "spool.json"
 _LOCK_NAME = "lock"
-POSITION_COLUMNS = ("partition of the record", "offset of the record", "time of the record")
+POSITION_COLUMNS = (
+    "partition of the record",
+    "offset of the record",
+    "time of the record",
+    "digest of the record",
+)
 """Hidden columns of a topic's parts. The time is in Unix milliseconds. Release 0.4 wrote none."""
+OffsetRanges = dict[int, tuple[int, int]]
+"""By partition, the first offset and the one after the last."""
 
 
 class SpooledPart(msgspec.Struct, frozen=True, array_like=True):
@@ -65,13 +75,21 @@ class PartCheck(msgspec.Struct, frozen=True, omit_defaults=True):
     """Those of a topic's part."""
 
 
-class LastRecord(msgspec.Struct, frozen=True, array_like=True):
-    """The last record that was read from a partition, by which the partition is recognized."""
+class PartOffsets(msgspec.Struct, frozen=True, array_like=True):
+    """The `record_count` records of a topic from which a part was made."""
 
-    offset: int
-    time: int
-    """In Unix milliseconds."""
-    digest: str
+    record_count: int
+    packed_ranges: bytes
+
+    @classmethod
+    def create(cls, record_count: int, ranges: OffsetRanges) -> Self:
+        """Pack `ranges`, of which a wide topic's spool has a million."""
+        rows = [(index, start, stop - start) for index, (start, stop) in sorted(ranges.items())]
+        return cls(record_count, zstandard.compress(np.array(rows, "<i8").T.tobytes()))
+
+    def unpack_ranges(self) -> OffsetRanges:
+        rows = np.frombuffer(zstandard.decompress(self.packed_ranges), "<i8").reshape(3, -1).T
+        return {index: (start, start + length) for index, start, length in rows.tolist()}
 
 
 class TopicState(msgspec.Struct, forbid_unknown_fields=True):
@@ -89,6 +107,18 @@ class TopicState(msgspec.Struct, forbid_unknown_fields=True):
     """The offsets that the broker deleted before they were read."""
     provisional_erasures: set[str] = set()
     """The ids of the erasures that were applied with a cutoff that no version has confirmed."""
+    part_offsets: dict[str, PartOffsets] = {}
+    """By name, for the parts that were read from the topic's present log."""
+    erasure_matches: dict[str, bool] = {}
+    """By the id of an erasure, whether its `TopicEnd` is one of the present log."""
+    overlap_end: int = 0
+    overlapping_partitions: set[int] = set()
+    """After a change of the log, these may still repeat spooled records of up to `overlap_end`, in
+    Unix milliseconds."""
+    role_keys: dict[str, list[str]] = {}
+    """By role, the normalized keys that the option `columns` has given it. The last is current."""
+    key_aliases: dict[str, str] = {}
+    """By normalized key, the key that it is read as."""
 
 
 class SpoolRecord(msgspec.Struct, forbid_unknown_fields=True):
@@ -173,10 +203,11 @@ class Spool:
         """Return the number of one of `list_parts`, which increases with each `add_part`."""
         return int(part.relative_name.removeprefix("part-").removesuffix(".parquet"))
 
-    def add_part(self, rows: pl.DataFrame, min_cursor: int = 0, max_cursor: int = 0) -> None:
-        """Write a part that counts from the next `commit` on."""
+    def add_part(self, rows: pl.DataFrame, min_cursor: int = 0, max_cursor: int = 0) -> str:
+        """Write a part that counts from the next `commit` on, and return its name."""
         self.write_part(name := self.allocate_part_name(), rows)
         self.record.parts[name] = SpooledPart(min_cursor, max_cursor)
+        return name
 
     def allocate_part_name(self) -> str:
         self.record.part_count += 1
@@ -193,10 +224,17 @@ class Spool:
         """Return the rows of a part, or raise `OSError` if it is damaged."""
         return read_spooled_part(self.directory / name, columns)
 
+    def list_columns(self, name: str) -> list[str]:
+        """Return the columns of an intact part."""
+        return [*pl.read_parquet_schema(self.directory / name)]
+
     def commit(self) -> None:
         """Store `record` durably, and delete the files that it lacks."""
         assert self.record_error is None, "only a valid record may replace parts"
         self.record.spool_id = self.record.spool_id or create_store_id(is_upgrade=True)
+        offsets = self.record.topic.part_offsets
+        for name in offsets.keys() - self.record.parts.keys():
+            del offsets[name]
         write_record(self._record_path, self.record)
         self._has_record = True
         kept_names = {*self.record.parts, _LOCK_NAME}

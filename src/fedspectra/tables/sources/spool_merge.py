@@ -48,7 +48,7 @@ def _add_missing_rows(present: Spool, saved: Spool, saved_names: list[str]) -> N
     record = present.record
     known_names = [*(record.parts.keys() - present.list_damaged_names())]
     has_positions = all(
-        {*POSITION_COLUMNS} <= pl.read_parquet_schema(spool.directory / name).keys()
+        {*POSITION_COLUMNS} <= {*spool.list_columns(name)}
         for spool, names in ((present, known_names), (saved, saved_names))
         for name in names
     )
@@ -71,6 +71,8 @@ def _add_missing_rows(present: Spool, saved: Spool, saved_names: list[str]) -> N
         if (present.directory / name).exists():
             os.link(present.directory / name, present.directory / new_name)
         record.parts[new_name] = part
+        if offsets := record.topic.part_offsets.get(name):
+            record.topic.part_offsets[new_name] = offsets
     record.spool_id = create_store_id()
 
 

@@ -24,6 +24,7 @@ from fedspectra.tables.columns import Header, normalize_name
 from fedspectra.tables.context import FileContext, Formats
 from fedspectra.tables.declarations import get_declarations
 from fedspectra.tables.identifiers import convert_account_ids
+from fedspectra.tables.json_records import group_aliases, merge_columns
 from fedspectra.tables.keys import compute_node_keys
 from fedspectra.tables.parts import Listing, Part, Projection, SkippedFile
 from fedspectra.tables.reader import create_table
@@ -60,7 +61,7 @@ def lock_source_spool(url: Url, name: str, selection: object) -> Iterator[Spool]
 
     The first source to use the directory of `name` keeps it, also if release 0.4 has filled it.
     """
-    identity, root = _compute_identity(selection), url.spool_directory
+    identity, root = compute_identity(selection), url.spool_directory
     for each in (identity,) if get_spool_directory(root, identity).exists() else (name, identity):
         with lock_spool(root, each) as spool:
             if spool.record.identity in ("", identity):
@@ -72,7 +73,7 @@ def lock_source_spool(url: Url, name: str, selection: object) -> Iterator[Spool]
 
 def copy_source_spool(url: Url, name: str, selection: object) -> None:
     """Start the temporary spool of `url` as a copy of that in `url.copied_directory`, if any."""
-    for each in (name, _compute_identity(selection)):
+    for each in (name, compute_identity(selection)):
         original, copy = (get_spool_directory(root, each) for root in (url.copied_directory, None))
         if original.exists() and not copy.exists():
             with lock_spool(url.copied_directory, each):
@@ -83,7 +84,7 @@ def copy_source_spool(url: Url, name: str, selection: object) -> None:
                     spool.commit()
 
 
-def _compute_identity(selection: object) -> str:
+def compute_identity(selection: object) -> str:
     return xxhash.xxh3_128_hexdigest(msgspec.json.encode(selection, order="deterministic"))
 
 
@@ -126,6 +127,7 @@ class SpooledTable:
         self._name, self._options, self._spool = name, options, spool
         self._is_topic = url.scheme == "kafka"
         self._table_names = _list_table_names(url, options)
+        self._aliases = tuple(sorted(spool.record.topic.key_aliases.items()))
 
     def list_parts(self) -> Listing:
         """Check the new and changed parts, and return all that have valid rows."""
@@ -135,7 +137,7 @@ class SpooledTable:
             if (check := checks.get(part.relative_name)) is None:
                 parts.append(part)
             elif check.malformed_count < max(check.row_count, 1):
-                parts.append(part.with_projection(_create_projection(check)))
+                parts.append(part.with_projection(_create_projection(check, self._aliases)))
         parts += self._report_renamed_keys([*checks.values()])
         faulty = [check for check in checks.values() if check.malformed_count]
         if not faulty:
@@ -156,10 +158,11 @@ class SpooledTable:
         details = "; ".join(
             f'{key.record_count:,} have "{key.new_name}" in place of "{key.name}"' for key in keys
         )
+        pairs = ",".join(f"{key.new_name}:{key.name}" for key in keys)
         message = (
-            f"the latest records of {self._name} are read with an empty column: {details}. Make "
-            "the producer write the earlier key. If the new key has another meaning, add it to "
-            "the option `ignore`."
+            f"the latest records of {self._name} are read with an empty column: {details}. The "
+            f"spool has their values. To read them, add renamed_keys={pairs} to the URL. If the "
+            "new key has another meaning, add it to the option `ignore`."
         )
         name = str(self._spool.directory / "keys")
         return [RefusedPart(name, 1, details, message=message)]
@@ -178,8 +181,8 @@ class SpooledTable:
         return [create_table(name, parts, self._options) for name in self._table_names]
 
     def _hide_positions(self, part: Part) -> Part:
-        projection = Projection(hidden_columns=POSITION_COLUMNS) if self._is_topic else None
-        return part.with_projection(projection)
+        projection = Projection(hidden_columns=POSITION_COLUMNS, aliases=self._aliases)
+        return part.with_projection(projection if self._is_topic else None)
 
     def _update_checks(self) -> dict[str, PartCheck]:
         """Return the check of each intact part, and store those that have changed."""
@@ -212,7 +215,9 @@ class SpooledTable:
         if "accounts" not in self._table_names:
             options = replace(options, features=None)
         orders = [get_declarations(options, name) for name in self._table_names]
-        return msgspec.json.encode([encode_options(options), orders, self._table_names])
+        return msgspec.json.encode(
+            [encode_options(options), orders, self._table_names, self._aliases]
+        )
 
     def _check_part(self, part: Part, required_formats: Formats) -> PartCheck:
         rows = self._spool.read_part(part.relative_name)
@@ -233,7 +238,8 @@ class SpooledTable:
         hidden, key_counts = [*POSITION_COLUMNS] if self._is_topic else [], None
         valid = rows.filter(~is_malformed) if is_malformed.any() else rows
         if self._is_topic and used_names:
-            key_counts = count_keys(valid.drop(hidden, strict=False), used_names)
+            merged = merge_columns(valid, group_aliases(valid.columns, dict(self._aliases)))
+            key_counts = count_keys(merged.drop(hidden, strict=False), used_names)
         if malformed_count := int(is_malformed.sum()):
             error = self._describe_error(error.removeprefix(f"{part.name}: "), rows, is_malformed)
             if self._is_topic:  # The keys of a stray record are no columns of the table.
@@ -268,11 +274,13 @@ def _describe_content(part: Part) -> str:
     return part.revision.rpartition(":")[0]
 
 
-def _create_projection(check: PartCheck) -> Projection | None:
-    if not check.malformed_count:
-        return Projection(hidden_columns=check.hidden_columns) if check.hidden_columns else None
-    is_malformed = np.unpackbits(np.frombuffer(zstandard.decompress(check.mask), np.uint8))
-    return Projection(None, np.flatnonzero(is_malformed).tobytes(), check.hidden_columns)
+def _create_projection(check: PartCheck, aliases: tuple[tuple[str, str], ...]) -> Projection | None:
+    deleted_rows = b""
+    if check.malformed_count:
+        is_malformed = np.unpackbits(np.frombuffer(zstandard.decompress(check.mask), np.uint8))
+        deleted_rows = np.flatnonzero(is_malformed).tobytes()
+    projection = Projection(None, deleted_rows, check.hidden_columns, aliases)
+    return None if projection == Projection() else projection
 
 
 def _elect_formats(checks: Sequence[PartCheck]) -> dict[str, str]:
