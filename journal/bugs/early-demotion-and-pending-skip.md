@@ -9,6 +9,6 @@
 **Fix.** A replica shows a demotion once it has seen a majority's records, which also covers one that cannot write its own. An amendment first makes the skip
 of the version number, and the round keeps its number. The first attempt counted a replica's own record twice, because a peer relays its status back. The test found that.
 
-**Cost.** The demotion shows up to two probes later. In such a round the updates from before the skip count as very stale beside later ones.
+**Cost.** The demotion shows up to two probes later. The second fix [cost the accepted updates their weight](skip-voids-accepted-updates.md) at first.
 
 **Test.** `tests/coordinator/etcd/test_demotion.py`, `tests/coordinator/test_lost_versions.py`.

@@ -11,4 +11,6 @@ the new certificate counts as a replica's only once a configuration pins its key
 
 **Left to try.** `move-replica` could publish the pinned key and the next address before it writes the kit. That adds a field to the configuration, and changes the consortium before the new process answers.
 
+The waiting process could also serve its status at its old address. That was not built: the new certificate may not name the old host, and the port would be taken from the old kit.
+
 **Test.** The expected failure in `tests/operator/test_replica_changes.py`.

@@ -10,7 +10,6 @@ Found by a model that tested the merge of [enrollments](confirmed-state-outside-
 
 **Cost.** A repeated command is listed again by `audit`. Between branches, the replicas' clocks decide. A repeated `enroll` still writes nothing, because `enroll-all` would repeat every bank.
 
-**Open.** Another model found that a revocation whose file is empty or damaged, as all of release 0.2 are, gets the time of the restore that reads it. A later merge with the branch that has
-the bank's readmission then revokes its new key too, and the bank must enroll a third. An audit record has no field that marks its time as unknown.
+The fix caused [another bug](revocation-without-a-time.md).
 
 **Test.** `tests/coordinator/restore/test_merged_enrollments.py`.

@@ -3,12 +3,13 @@
 import asyncio
 import shutil
 import time
+from types import SimpleNamespace
 
 import msgspec
 import pytest
 
 from fedspectra.client.participant import Participant
-from fedspectra.coordinator.restore import restore_replica
+from fedspectra.coordinator.restore import floor, restore_replica
 from fedspectra.coordinator.storage.proofs import read_proofs
 from fedspectra.operator.verification import verify_replica
 from fedspectra.protocol.errors import ConfigurationError, UnavailableError
@@ -187,3 +188,45 @@ async def test_set_policy_ends_a_stall_whose_skip_is_pending(tmp_path):
         assert (headers[3].round, headers[3].contributor_count) == (receipt.round, 1)
         assert await cluster.submit("a", 0) == receipt
         await verify_replica(cluster.addresses[0].url, cluster.get_kit_directory("operator"))
+
+
+async def test_update_from_before_a_skip_keeps_its_weight_beside_later_ones(tmp_path):
+    async with run_cluster(tmp_path, BANKS, quorum_percent=100) as cluster:
+        replica = cluster.replicas[0]
+        await cluster.submit("a", 0)
+        replica.member.loss_queue.add_unproven_start(1)
+        await replica.metadata.write_barrier()
+        await set_quorum(cluster, 99)
+        await replica.synchronize()
+
+        manifest = await cluster.run_round(replica.state.version, "b")
+
+        assert [each.staleness_discount for each in manifest.contributors] == pytest.approx(
+            [17**-0.5, 1]
+        )
+        await verify_replica(cluster.addresses[0].url, cluster.get_kit_directory("operator"))
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="only the data directories record the floor of a skip",
+)
+async def test_skip_exceeds_a_lost_skip_whose_clock_was_ahead(tmp_path, monkeypatch):
+    async def skip_to_floor():
+        (replica := cluster.replicas[0]).member.loss_queue.add_unproven_start(1)
+        await replica.metadata.write_barrier()
+        await wait_until(lambda: replica.state.version)
+        return replica.state.version
+
+    async with run_cluster(tmp_path, BANKS) as cluster:
+        await copy_disks(cluster)
+        await start_cluster(cluster)
+        with monkeypatch.context() as patch:
+            patch.setattr(floor, "time", SimpleNamespace(time=lambda: time.time() + 3600))
+            lost_version = await skip_to_floor()
+        await stop_cluster(cluster)
+        roll_back_disks(cluster, [0])
+        await start_cluster(cluster)
+        version = await skip_to_floor()
+    assert version > lost_version

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from fedspectra.cli.operator import describe_model_change
 from fedspectra.coordinator.pipeline.amender import Amender
+from fedspectra.operator.verification import verify_replica
 from fedspectra.protocol.errors import InputError, UnavailableError
 from fedspectra.protocol.tensors import decode_tensors
 from fedspectra.protocol.wire import RejectedError
@@ -179,6 +180,23 @@ async def test_restore_keeps_a_later_rollback_to_another_model(tmp_path):
 
         assert await operator.get_model(102) == await operator.get_model(2)
         assert (await consortium.run_round(102)).policy.model == MODEL
+
+
+async def test_restore_applies_a_pending_rollback_without_another_round(tmp_path):
+    async with run_consortium(tmp_path) as consortium:
+        cluster, operator = consortium.cluster, consortium.operator
+        await consortium.switch_model(SMALLER)
+        await consortium.submit("a", 3, SMALLER)
+        await operator.roll_back(2)
+        await stop_cluster(cluster)
+
+        await restore_cluster(cluster, 100)
+
+        replica = cluster.replicas[0]
+        assert replica.state.head.is_switch_due or replica.state.version == 102
+        assert (await cluster.wait_for_manifest(102)).policy.model == MODEL
+        assert await operator.get_model(102) == await operator.get_model(2)
+        await verify_replica(cluster.addresses[0].url, cluster.get_kit_directory("operator"))
 
 
 @pytest.mark.parametrize("model", [SMALLER, LARGER])

@@ -283,8 +283,8 @@ def print_audit_log(
         print(msgspec.json.encode(records).decode())
         return
     for record in records:
-        time = datetime.fromtimestamp(record.recorded_at, UTC)
+        time = f"{datetime.fromtimestamp(record.recorded_at, UTC):%Y-%m-%dT%H:%M:%SZ}"
         print(
-            f"{time:%Y-%m-%dT%H:%M:%SZ}  {record.operator}  {record.action}  "
-            f"{record.subject}: {record.detail}"
+            f"{time if record.recorded_at else 'unknown time':20}  {record.operator}  "
+            f"{record.action}  {record.subject}: {record.detail}"
         )

@@ -8,7 +8,6 @@ adopts that file only once it has caught up, so its etcd member starts as it wou
 import contextlib
 import logging
 import re
-import time
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -20,7 +19,7 @@ from fedspectra.pki import layout
 from fedspectra.protocol.configuration import CONFIGURATION_FILE, SignedConfiguration
 from fedspectra.protocol.errors import ProtocolError
 from fedspectra.protocol.kit import NAME_PATTERN, Enrollment
-from fedspectra.protocol.operator import AuditAction, AuditRecord
+from fedspectra.protocol.operator import UNKNOWN_TIME, AuditAction, AuditRecord
 from fedspectra.protocol.wire import decode_reply
 from fedspectra.system.files import (
     add_path_to_errors,
@@ -85,7 +84,8 @@ def read_recorded_configuration(
 def read_revocations(directory: Path, replica_name: str) -> list[AuditRecord]:
     """Return the audit record of each revocation in `directory`.
 
-    The name of a file suffices: an empty or damaged one gets a new record by `replica_name`.
+    The name of a file suffices: an empty or damaged one gets a new record by `replica_name`. That
+    has `UNKNOWN_TIME`, so it covers no other key of the bank.
     """
     records = []
     for path in sorted(directory.glob("*")):
@@ -99,7 +99,7 @@ def read_revocations(directory: Path, replica_name: str) -> list[AuditRecord]:
             action, detail = describe_change(None, Enrollment(0, prefix, revoked=True))
         else:
             continue
-        recorded_at, operator = time.time(), replica_name
+        recorded_at, operator = UNKNOWN_TIME, replica_name
         with contextlib.suppress(OSError, ProtocolError):
             saved = decode_reply(path.read_bytes(), AuditRecord)
             recorded_at, operator = saved.recorded_at, saved.operator

@@ -294,6 +294,7 @@ class Replica:
                 QUOTA_REASON if self.member.has_quota_alarm else self.losses.describe_halt(),
                 self.store.disk.lost_names,
                 self.driver.lost_segment,
+                self._recovery.list_lost_versions(),
             ),
             replicas=replicas,
             clients=clients,

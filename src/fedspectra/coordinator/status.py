@@ -1,6 +1,7 @@
 """Describing the current round for operators."""
 
 from collections.abc import Container, Sequence
+from itertools import groupby
 
 from fedspectra.coordinator.rounds.sealing import SealDecision, find_overdue_clients
 from fedspectra.coordinator.rounds.state import RoundState
@@ -13,7 +14,7 @@ LOST_SEGMENT_ADVICE = (
     "Put an intact copy of that file into a replica's data directory, or else stop the replicas "
     "and run `fedspectra restore`, which drops the updates of this round."
 )
-_NAMED_CLIENT_COUNT = 10
+_NAMED_CLIENT_COUNT = _NAMED_RUN_COUNT = 10
 _UNTRAINED_TEXTS = {
     "failed": "Training has failed, and counts toward no quorum, at",
     "unlabelled": "There are no labels to train on, or none outside the periods of incidents, at",
@@ -30,12 +31,14 @@ def describe_round(
     halt_reason: str | None = None,
     lost_digests: Container[str] = (),
     lost_segment: str | None = None,
+    lost_versions: Sequence[int] = (),
 ) -> RoundStatus:
     """Return the status of the round in `state`, `elapsed` seconds after its start.
 
     `halt_reason` says why nothing can commit until a restore, if that is so.
     `unwritable_replicas` are those whose failing disks leave too few replicas to store a file.
     `lost_digests` are the blobs that no replica has, and `lost_segment` is such a file of updates.
+    `lost_versions` are the versions that have such a blob, in increasing order.
     """
     counts, enrolled = state.account_counts, max(state.enrolled_account_count, 1)
     missing = sorted(counts.keys() - state.updates.keys(), key=lambda key: (-counts[key], key))
@@ -119,6 +122,11 @@ def describe_round(
             key for key, each in untrained_reasons.items() if each == untrained_reason
         ]:
             reason += f" {text} {name_clients(client_ids)}."
+    if lost_versions and not halt_reason:
+        reason += (
+            f" The replicas have lost a file of version {_format_versions(lost_versions)}. Copy a "
+            "backup's blobs/ and packs/ into a stopped replica's data directory."
+        )
     return RoundStatus(
         number=state.round,
         phase=phase,
@@ -130,3 +138,12 @@ def describe_round(
         reported_clients=tuple(sorted(state.updates)),
         missing_clients=tuple(missing),
     )
+
+
+def _format_versions(versions: Sequence[int]) -> str:
+    """Return the first runs of the increasing `versions`, such as "1-3, 7"."""
+    groups = groupby(enumerate(versions), lambda each: each[1] - each[0])
+    runs = [[version for _, version in group] for _, group in groups]
+    text = ", ".join(f"{i[0]}-{i[-1]}" if i[1:] else str(i[0]) for i in runs[:_NAMED_RUN_COUNT])
+    other_count = sum(map(len, runs[_NAMED_RUN_COUNT:]))
+    return f"{text} and {other_count} more" if other_count else text

@@ -42,13 +42,14 @@ AuditAction = Literal[
 OPERATION_ID_PATTERN = "^[0-9a-f]{32}$"
 OperationId = Annotated[str, msgspec.Meta(pattern=OPERATION_ID_PATTERN)]
 """Chosen by the caller, so that a repeated request is recorded once."""
+UNKNOWN_TIME = 0.0
 
 
 class AuditRecord(Message, frozen=True, kw_only=True):
     """One change by an operator."""
 
     recorded_at: float
-    """Unix time. Informational: the log is in commit order."""
+    """Unix time, or `UNKNOWN_TIME`. The log is in commit order; this only orders two branches."""
     operator: str
     action: AuditAction
     subject: str

@@ -295,6 +295,7 @@ def recompute_round(manifest: Manifest, parent_version: int, parent_state: bytes
         manifest.accepted_baselines,
         manifest.revoked_clients,
         manifest.absent_account_counts,
+        manifest.lineage.rollback_version if manifest.lineage else 0,
     )
 
 

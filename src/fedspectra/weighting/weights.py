@@ -20,6 +20,9 @@ from fedspectra.protocol.signature import Diagnosis
 from fedspectra.weighting.fedsdr import decide_by_degree_laplacian
 from fedspectra.weighting.limits import compute_clip_bound, compute_sizes
 
+_MAX_UPDATE_AGE = 17
+"""In versions, as the default `staleness_limit` allows. A skip to the floor adds about 10^12."""
+
 
 @dataclass(frozen=True)
 class RoundWeights:
@@ -97,10 +100,12 @@ class RoundWeigher:
         contributions: Sequence[Contribution],
         accepted_baselines: Collection[ClientId] = (),
         absent_account_counts: Sequence[int] = (),
+        rollback_version: int = 0,
     ) -> RoundWeights:
         """Return the decisions and weights of a round that has exactly `contributions`.
 
-        `absent_account_counts` has the sizes of the other enrolled banks.
+        `absent_account_counts` has the sizes of the other enrolled banks. `rollback_version` is
+        that of the parent's lineage.
         """
         count = len(contributions)
         sizes: list[float] = [each.account_count for each in contributions]
@@ -142,13 +147,9 @@ class RoundWeigher:
                 *absent_account_counts,
             ]
             sizes = compute_sizes(account_counts, self._settings.max_size_share)
-            norms = [each.update_norm for each in detector.parent.banks.values() or contributions]
-            bound = compute_clip_bound(norms, self._settings.clip_multiple)
-            clip_factors = [
-                bound / each.update_norm if each.update_norm > bound else 1.0
-                for each in contributions
-            ]
-            discounts = [1 / math.sqrt(self._version - each.base_version) for each in contributions]
+            clip_factors = self._compute_clip_factors(contributions, rollback_version)
+            ages = (self._version - each.base_version for each in contributions)
+            discounts = [1 / math.sqrt(min(age, _MAX_UPDATE_AGE)) for age in ages]
 
         products = [
             sizes[index] * decisions[index].trust * discounts[index] for index in range(count)
@@ -170,6 +171,26 @@ class RoundWeigher:
             for index, decision in enumerate(decisions)
         )
         return RoundWeights(contributors, compute_state)
+
+    def _compute_clip_factors(
+        self, contributions: Sequence[Contribution], rollback_version: int
+    ) -> list[float]:
+        """The parent's norms may be of a model that a rollback has abandoned, so the updates on
+        later bases also bound those on earlier ones."""
+        assert self._detector
+        norms = (each.update_norm for each in self._detector.parent.banks.values() or contributions)
+        bound = compute_clip_bound(norms, multiple := self._settings.clip_multiple)
+        norms = (
+            each.update_norm for each in contributions if each.base_version >= rollback_version
+        )
+        abandoned_bound = min(bound, compute_clip_bound(norms, multiple))
+        bounds = (
+            abandoned_bound if i.base_version < rollback_version else bound for i in contributions
+        )
+        return [
+            limit / each.update_norm if each.update_norm > limit else 1.0
+            for each, limit in zip(contributions, bounds, strict=True)
+        ]
 
     def _complete_decisions(
         self,
@@ -201,13 +222,16 @@ def weigh_round(
     accepted_baselines: Collection[ClientId] = (),
     revoked_clients: Collection[ClientId] = (),
     absent_account_counts: Sequence[int] = (),
+    rollback_version: int = 0,
 ) -> RoundWeights:
     """Return the decisions and weights of version `parent_version + 1`. The weights sum to 1.
 
     `contributions` has at least one element, and at most one per client.
     """
     weigher = RoundWeigher(parent_state, policy, parent_version, revoked_clients)
-    return weigher.weigh_contributions(contributions, accepted_baselines, absent_account_counts)
+    return weigher.weigh_contributions(
+        contributions, accepted_baselines, absent_account_counts, rollback_version
+    )
 
 
 def _compute_state(

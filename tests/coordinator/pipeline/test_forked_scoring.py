@@ -41,7 +41,9 @@ async def test_result_does_not_depend_on_the_size_of_the_requests(tmp_path):
                 await start_round(process, state, version)
                 for start in range(0, len(updates), length):
                     assert not await process.add_updates(updates[start : start + length], {})
-                results.append((await process.weigh_updates(seal), await process.encode_weights()))
+                results.append(
+                    (await process.weigh_updates(seal, 0), await process.encode_weights())
+                )
             assert results[0] == results[1]
             assert results[0][0].keys() == COUNTS.keys()
             state = results[0][1].detector_state

@@ -69,15 +69,11 @@ def test_replica_that_was_no_input_revokes_the_key_of_an_earlier_readmission(tmp
     assert not _list_lost_revocations(config, saved.audit_log, (*restored.audit_log, *records))
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="the record of an empty revocation file has the time of the restore",
-)
 def test_revocation_from_an_empty_file_keeps_the_readmission_of_another_branch(tmp_path):
     (tmp_path / f"{OLD_KEY}.a").touch()
     restored = merge_operator_states([create_state({})], read_revocations(tmp_path, "r"))
     merged = merge_operator_states([restored, create_state({2: REVOKE, 3: READMIT})])
+    assert restored.enrollments["a"].revoked
     assert not merged.enrollments["a"].revoked
 
 

@@ -48,12 +48,22 @@ async def test_unreadable_copy_does_not_count_as_a_missing_one(tmp_path):
             await cluster.replicas[1].read_blob(digest)
 
 
-@pytest.mark.xfail(reason="only the log names it", raises=AssertionError, strict=True)
-async def test_status_names_a_lost_file_of_an_earlier_version(tmp_path):
+async def test_status_names_the_versions_with_a_lost_file_until_it_returns(tmp_path):
     async with run_cluster(tmp_path, {"a": 1}) as cluster:
-        for version in range(3):
+        for version in range(6):
             await cluster.run_round(version, "a")
-        digest = (await cluster.replicas[0].chain.read_header(1)).manifest_digest
-        cluster.replicas[0].store.disk.record_loss(digest)
-        status = await cluster.get_status()
-    assert digest in repr(status) or "lost" in status.round.reason
+        headers = [await cluster.replicas[0].chain.read_header(each) for each in (1, 2, 4)]
+        await cluster.stop_replicas(0)
+        paths = [cluster.get_data_directory(0) / "blobs" / each.model_digest for each in headers]
+        contents = [path.read_bytes() for path in paths]
+        for path in paths:
+            path.unlink()
+        for _ in range(2):  # The second start finds the losses recorded.
+            await cluster.start_replicas(0)
+            assert "file of version 1-2, 4." in (await cluster.get_status()).round.reason
+            await cluster.stop_replicas(0)
+
+        for path, content in zip(paths, contents, strict=True):
+            path.write_bytes(content)
+        await cluster.start_replicas(0)
+        assert "file of version" not in (await cluster.get_status()).round.reason

@@ -59,10 +59,17 @@ class WeightModel:
             self._detector = decode_detector(self._read_state(manifest["detector_state_digest"]))
         else:
             results = self._detector.assess_round(manifest)
+        rollback_version = manifest.get("lineage", {}).get("rollback_version", 0)
+        later = [e["update_norm"] for e in entries if e["base_version"] >= rollback_version]
+        later_median = compute_median([norm for norm in later if norm] or [math.inf])
+        max_age = math.inf if has_earlier_rules(manifest) else 17
         masses = []
         for entry, size, result in zip(entries, sizes, results, strict=True):
-            discount = 1 / math.sqrt(max(manifest["version"] - entry["base_version"], 1))
-            clip_factor = bound / entry["update_norm"] if entry["update_norm"] > bound else 1
+            age = min(max(manifest["version"] - entry["base_version"], 1), max_age)
+            discount, limit = 1 / math.sqrt(age), bound
+            if entry["base_version"] < rollback_version:
+                limit = min(bound, settings["clip_multiple"] * later_median)
+            clip_factor = limit / entry["update_norm"] if entry["update_norm"] > limit else 1
             result.update(staleness_discount=discount, clip_factor=clip_factor)
             masses.append(size * result["trust"] * discount)
         total = math.fsum(masses)

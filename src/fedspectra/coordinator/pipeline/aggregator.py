@@ -76,7 +76,7 @@ class Aggregator:
             await self._add_updates(state, parent, seal.revoked_clients)
             # The next attempt starts over, and so finds and replaces any file that is damaged now.
             self._started_round = None
-            coefficients = await self.process.weigh_updates(seal)
+            coefficients = await self.process.weigh_updates(seal, parent_lineage.rollback_version)
             with unwrap_exception_group():
                 async with asyncio.TaskGroup() as tasks:
                     encoding = tasks.create_task(self.process.encode_weights())

@@ -32,7 +32,10 @@ async def continue_restored_head(
         head = msgspec.structs.replace(
             head, header=publication.header, header_digest=publication.header_digest
         )
-    return head
+    # The restore has dropped the accepted updates for which a rollback to another model waited.
+    manifest = decode_message(await store.read_blob(head.header.manifest_digest), Manifest)
+    is_due = (proposal := manifest.policy.proposal) and proposal.rollback_version is not None
+    return msgspec.structs.replace(head, is_switch_due=bool(is_due))
 
 
 async def _create_amended_version(

@@ -61,6 +61,8 @@ class Recovery:
         self._scrubbed_bytes = 0
         """Falls by `_SCRUB_BYTES` per step, so that large versions are scrubbed less often."""
         self._scrub_index = 0
+        self._lost_files: set[tuple[int, Digest]] = set()
+        """Each with its version. Some may have returned since."""
         self._round = 0
         self._batch_count = 0
         self._changed_at = 0.0
@@ -70,6 +72,11 @@ class Recovery:
         """Return the version up to which this disk has every file that any replica has, or 0."""
         count = self._recovered_version_count
         return self._chain.versions[count - 1] if count else 0
+
+    def list_lost_versions(self) -> list[int]:
+        """Return the versions with a file that no replica has, in increasing order."""
+        lost_names = self._store.disk.lost_names
+        return sorted({version for version, name in self._lost_files if name in lost_names})
 
     async def catch_up(self) -> None:
         """Verify or fetch each file of the state. Raise if a peer that may have one is down."""
@@ -231,6 +238,7 @@ class Recovery:
                 is_state = digest == header.detector_state_digest
                 async with self._loss_lock:
                     if not (is_state and await recover_detector_state(self._store, header)):
+                        self._lost_files.add((version, digest))
                         await self._report_loss(digest, error)
         return byte_count
 

@@ -82,7 +82,7 @@ class _Round:
         scores = [] if damaged_segments else self._weigher.score_contributions(contributions)
         return msgspec.json.encode((scores, damaged_segments))
 
-    def weigh_updates(self, seal: Seal) -> dict[ClientId, float]:
+    def weigh_updates(self, seal: Seal, rollback_version: int) -> dict[ClientId, float]:
         # An account count can have changed since its update was added.
         contributions = [
             each
@@ -94,7 +94,7 @@ class _Round:
             count for key, count in seal.account_counts.items() if key not in self._contributions
         ]
         self._weights = self._weigher.weigh_contributions(
-            contributions, seal.accepted_baselines, absent_counts
+            contributions, seal.accepted_baselines, absent_counts, rollback_version
         )
         return {
             each.client_id: each.weight * each.clip_factor for each in self._weights.contributors
@@ -157,8 +157,8 @@ def serve_requests(segment_directory: Path) -> None:
                 _send_reply(None)
             case messages.AddUpdates(updates, references):
                 _send_reply(current.add_updates(updates, references))
-            case messages.WeighUpdates(seal):
-                _send_reply(current.weigh_updates(seal))
+            case messages.WeighUpdates(seal, rollback_version):
+                _send_reply(current.weigh_updates(seal, rollback_version))
             case messages.EncodeWeights():
                 _send_reply(current.encode_weights())
                 # This overlaps the commit and the downloads.

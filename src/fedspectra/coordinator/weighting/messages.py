@@ -43,6 +43,7 @@ class WeighUpdates(Message, frozen=True, tag=True):
     """Weigh the added updates."""
 
     seal: Seal
+    rollback_version: int
 
 
 class EncodeWeights(Message, frozen=True, tag=True):

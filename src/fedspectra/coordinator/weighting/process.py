@@ -67,9 +67,10 @@ class WeightingProcess:
         """Read and score `updates`, or return the missing or damaged segments among them."""
         return await self._send_request(messages.AddUpdates(updates, references), set[str])
 
-    async def weigh_updates(self, seal: Seal) -> dict[ClientId, float]:
+    async def weigh_updates(self, seal: Seal, rollback_version: int) -> dict[ClientId, float]:
         """Return the coefficient of each added update in the sum: weight x clip factor."""
-        return await self._send_request(messages.WeighUpdates(seal), dict[ClientId, float])
+        request = messages.WeighUpdates(seal, rollback_version)
+        return await self._send_request(request, dict[ClientId, float])
 
     async def encode_weights(self) -> messages.EncodedWeights:
         """Return the rest of the result of `weigh_updates`, which ends the round."""
