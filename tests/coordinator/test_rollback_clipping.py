@@ -35,7 +35,11 @@ async def test_diverged_update_is_clipped_after_a_rollback(tmp_path, has_later_u
         await cluster.submit("a", 2, DIVERGED)
         assert await operator.roll_back(1) == 3
 
-        await (cluster.submit("b", 3) if has_later_update else operator.suspend("b"))
+        await (
+            cluster.submit("b", 3)
+            if has_later_update
+            else operator.set_suspension("b", is_suspended=True)
+        )
 
         entry = (await cluster.wait_for_manifest(4)).contributors[0]
         await verify_replica(cluster.addresses[0].url, cluster.get_kit_directory("operator"))
