@@ -11,4 +11,4 @@
   but carries the rate. Later estimates leave out the day of the onset. The incident's rate is the mean over its days:
   0.15, 0.28, 0.33 and 0.35 for the drop from 14:00.
 - **Cost.** The incident's mean deviation falls from 9 toward 4.8 on a stream.
-- **Test.** `tests/detection/reconciliation/test_daily_rate.py`.
+- **Test.** `tests/reconciliation/test_rates.py`.

@@ -87,18 +87,14 @@ def test_live_rows_beside_the_backlog_of_a_short_pause_open_no_incident(batch_sh
         assert not rounds.run_steps([step]).incidents
 
 
-RELEASE_FLAGS = pytest.mark.xfail(
-    reason="the credits and debits of one window lack rows in turn", strict=True
-)
-
-
 @pytest.mark.parametrize(
     ("row_count", "batch_share", "delayed_share"),
     [
         (600, 0, 0.05),
         (600, 0, 0.55),
         (600, 0.3, 0.3),
-        pytest.param(600, 0, 0.12, marks=RELEASE_FLAGS),
+        (600, 0, 0.12),
+        (600, 0, 0.2),
     ],
 )
 def test_delay_at_the_clearing_house_opens_no_incident(row_count, batch_share, delayed_share):

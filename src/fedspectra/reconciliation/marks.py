@@ -21,6 +21,8 @@ BURST_FACTOR = 1.5
 BURST_DEVIATION = 2.5
 """A slot has a batch posting if its rows exceed `BURST_FACTOR` times the median of the hour before
 by this many standard deviations."""
+MAX_BURST_SLOT_COUNT = 2 * HOUR_SLOTS
+"""So many consecutive slots of a burst stay out of that median. A longer one is the new level."""
 PAUSE_FACTOR, MIN_PAUSE_ROW_COUNT = 0.1, 12
 """Slots with at most this share of that median are a pause, if they lack so many debits."""
 PAUSE_MARGIN = 2
@@ -53,12 +55,11 @@ class SlotMarker:
         volumes = counts.slots.values[:, :2].sum(axis=0, dtype=np.float32)
         self._record_repeated_slots(counts, volumes.sum(axis=0))
         volumes[:, -1] /= counts.elapsed_share
-        levels = _compute_hourly_medians(volumes)
+        is_burst, levels = find_bursts(volumes)
         is_known = counts.slots.is_known & ~_find_pauses(volumes[DEBIT], levels[DEBIT])
         if self._repeated_slots:
             is_known = is_known & ~np.isin(slots, [*self._repeated_slots])
         is_unknown = ~is_known | select_slots(slots, faulty_slots)
-        is_burst = volumes > BURST_FACTOR * levels + BURST_DEVIATION * np.sqrt(levels + 1)
         marks = IRREGULAR @ is_burst + UNKNOWN * is_unknown
         return np.asarray(marks[None], np.int32), is_known
 
@@ -127,17 +128,23 @@ def _find_pauses(debits: FloatArray, levels: FloatArray) -> BoolArray:
 
 
 @compile_kernel
-def _compute_hourly_medians(volumes: FloatArray) -> FloatArray:
-    """Return the median of the `HOUR_SLOTS` before each slot. Earlier slots equal the first."""
-    medians = np.empty_like(volumes)
-    for direction, values in enumerate(volumes):
-        window = np.full(HOUR_SLOTS, values[0])
+def find_bursts(volumes: FloatArray) -> tuple[BoolArray, FloatArray]:
+    """Return which of `volumes` [direction, slot] are bursts, and the median of the `HOUR_SLOTS`
+    before each, in which a burst has the value of its own median. Earlier slots equal the first."""
+    is_burst, medians = np.zeros(volumes.shape, np.bool_), np.empty_like(volumes)
+    for direction, values in enumerate(volumes.copy()):
+        window, burst_slot_count = np.full(HOUR_SLOTS, values[0]), 0
         for slot, value in enumerate(values):
-            medians[direction, slot] = window[HOUR_SLOTS // 2]
+            medians[direction, slot] = level = window[HOUR_SLOTS // 2]
+            limit = BURST_FACTOR * level + BURST_DEVIATION * np.sqrt(level + 1)
+            is_burst[direction, slot] = value > limit
+            burst_slot_count = (burst_slot_count + 1) * (value > limit)
+            if 0 < burst_slot_count <= MAX_BURST_SLOT_COUNT:
+                values[slot] = value = level
             index = np.searchsorted(window, values[max(slot - HOUR_SLOTS, 0)])
             while index and window[index - 1] > value:
                 window[index], index = window[index - 1], index - 1
             while index < HOUR_SLOTS - 1 and window[index + 1] < value:
                 window[index], index = window[index + 1], index + 1
             window[index] = value
-    return medians
+    return is_burst, medians

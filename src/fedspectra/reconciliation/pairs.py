@@ -31,8 +31,8 @@ class Pairs(NamedTuple):
     is_known: BoolArray
     is_posting: BoolArray
     """The reference posts a batch."""
-    is_regular: BoolArray
-    """It is known, posts no batch, and agrees with its own references."""
+    is_agreeing: BoolArray
+    """It is known, and agrees with its own references."""
     own_scales: FloatArray
     """[slot]: the factor of the extrapolation."""
     mirror_scales: FloatArray
@@ -43,6 +43,11 @@ class Pairs(NamedTuple):
     """[reference, 1, 1]: from 0 to 1, how far its state lets it serve as a reference."""
     volumes: FloatArray
     """[direction, slot]: the bank's own rows with all references, or NaN."""
+
+    @property
+    def is_regular(self) -> BoolArray:
+        """Where the reference `is_agreeing`, and posts no batch."""
+        return self.is_agreeing & ~self.is_posting
 
 
 def has_instant_rows(values: np.ndarray) -> bool:
@@ -99,7 +104,7 @@ def collect_pairs(
         mirror=mirror * mirror_scales * is_known,
         is_known=is_known,
         is_posting=(marks & IRREGULAR[::-1, None]).astype(np.bool_) & is_known,
-        is_regular=((marks & (IRREGULAR + DEVIANT)[::-1, None]) == 0) & is_known,
+        is_agreeing=((marks & DEVIANT[::-1, None]) == 0) & is_known,
         own_scales=own_scales,
         mirror_scales=mirror_scales,
         late_shares=late_shares / 2**ages,

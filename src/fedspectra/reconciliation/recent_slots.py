@@ -7,6 +7,7 @@ import numpy as np
 from fedspectra.arrays import FloatArray
 from fedspectra.reconciliation.baseline import Baseline
 from fedspectra.reconciliation.comparison import Comparison
+from fedspectra.reconciliation.pairs import Pairs
 from fedspectra.reconciliation.series import CREDIT, DEBIT
 
 WINDOW_SLOT_COUNT = 48
@@ -23,6 +24,8 @@ MAX_PROMPT_MISMATCH = 0.05
 """Above this, counterparties book earlier transfers while a bank sends none."""
 SCATTER_PER_CHANGED_ROW = 0.03
 """A change in the mix of rails moves large pairs by unequal amounts."""
+FIRST_SURGE_WEIGHT = 2.5
+"""The latest slot counts for at most so many usual ones, which alone open no incident."""
 MAX_DISPERSION = 1.2
 """Above this, a bank's booking times are unrelated to its counterparties'."""
 
@@ -39,11 +42,14 @@ class RecentSlots(NamedTuple):
     volumes: FloatArray
     ignored_excesses: FloatArray
     """The positive effects of the slots that are no evidence."""
+    weights: FloatArray
+    """The number of usual slots for which a slot counts. It exceeds 1 only in a surge."""
 
 
 def collect_slots(
     result: Comparison,
-    volumes: FloatArray,
+    pairs: Pairs,
+    surge_factors: FloatArray,
     late_shares: FloatArray,
     baseline: Baseline,
     max_slot_count: int,
@@ -51,21 +57,28 @@ def collect_slots(
     """Return the last slots of `result`, with infinite variances where they are no evidence.
 
     `late_shares` [slot] has the share of the bank's own rows that is still to arrive. Only the last
-    `max_slot_count` slots are evidence.
+    `max_slot_count` slots are evidence. `surge_factors` is from `find_surges`.
     """
     effects = result.effects - baseline.effects[:, None]
     timings = baseline.dispersions - baseline.mismatches
     is_known = np.maximum(timings, baseline.mismatches)[:, None] < MAX_DISPERSION
     is_known = is_known & (np.arange(len(late_shares))[::-1] < max_slot_count)
+    # One late file can hold any share of a surge, so its weight doubles only as later slots end.
+    ages = np.arange(len(late_shares))[::-1] - (pairs.own_scales[-1] > 1)
+    weights = np.minimum(surge_factors, FIRST_SURGE_WEIGHT * 2.0 ** ages.clip(0))
+    is_surge = surge_factors > 1
+    min_variances = is_surge * np.median(result.variances, axis=1, keepdims=True) / weights
+    variances = np.maximum(result.variances, min_variances) + late_shares**2
     result = result._replace(
         effects=effects - effects.clip(-late_shares, 0),
-        variances=np.where(is_known, result.variances + late_shares**2, np.inf),
+        variances=np.where(is_known, variances, np.inf),
         scatters=result.scatters - baseline.routine_scatters[:, None],
+        scatter_variances=np.where(is_surge, np.inf, result.scatter_variances),
         posting_shares=result.posting_shares[::-1],
     )
-    slots = RecentSlots._make(
-        each.T[::-1][:WINDOW_SLOT_COUNT] for each in (*result, volumes, 0 * effects)
-    )
+    # The volume of a surge neither confirms nor contradicts an effect.
+    fields = *result, np.where(is_surge, np.nan, pairs.volumes), 0 * effects, weights[None]
+    slots = RecentSlots._make(each.T[::-1][:WINDOW_SLOT_COUNT] for each in fields)
     return _remove_irregular_slots(slots, baseline)
 
 

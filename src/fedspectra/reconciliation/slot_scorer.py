@@ -37,6 +37,7 @@ from fedspectra.reconciliation.slot_scores import (
     score_counts,
     score_silences,
 )
+from fedspectra.reconciliation.surges import find_surges
 from fedspectra.reconciliation.windows import SlotScore
 
 REFIT_SLOT_COUNT = 3 * HOUR_SLOTS
@@ -117,17 +118,20 @@ class SlotScorer:
         if self.marks is None:
             pairs = collect_pairs(publication, mirrors, fit.is_instant, slots.end - SLOT_COUNT, end)
             scaled = scale_pairs(pairs, model)
+            pairs = find_surges(pairs, scaled)[0]
             self._mark_slots(pairs, scaled, compare_pairs(pairs, scaled, model), is_late, end)
         pairs = collect_pairs(publication, mirrors, fit.is_instant, end - TREND_SLOT_COUNT, end)
         pairs.priors[is_in_doubt] = 0
         scaled = scale_pairs(pairs, model)
+        pairs, surge_factors = find_surges(pairs, scaled)
         result = compare_pairs(pairs, scaled, model, find_excluded_pairs(pairs, scaled, model))
         self._mark_slots(pairs, scaled, result, is_late, end)
         ages = (slots.end - 1 - np.arange(end - TREND_SLOT_COUNT, end)).clip(0, 16)
         late_shares = np.maximum(late_shares, (0, fit.late_credit_share * (not fit.is_filtered)))
         recent = collect_slots(
             result,
-            pairs.volumes,
+            pairs,
+            surge_factors,
             counts.late_share / 2.0**ages,
             fit.baseline,
             # An incident of a wrong clock can have ended in the future.
@@ -157,7 +161,7 @@ class SlotScorer:
             start -= start % HOUR_SLOTS
             pairs = collect_pairs(publication, fit.mirrors, fit.is_instant, start, slots.end)
             marks = publication.slot_marks[:, start - slots.end :]
-            pairs.is_regular[:] &= (marks & IRREGULAR[:, None]) == 0
+            pairs.is_agreeing[:] &= (marks & IRREGULAR[:, None]) == 0
             scaled = scale_pairs(pairs, fit.baseline.model)
             yield from iter_hourly_disagreements([*fit.mirrors], pairs, scaled, start)
 

@@ -32,6 +32,8 @@ ONE_SIDED_POSTING_TOLERANCE = 1.0
 NET_MARGIN = 2.0
 """One direction's deviation is at most this above that of its deficit less `DELAY_FACTOR` times the
 other direction's excess."""
+CHANCE_DEVIATION = 2.0
+"""Beyond this many standard errors, an opposite effect offsets that of the other direction."""
 HOLIDAY_FACTOR = 4.0
 """A sponsored institution's transfers carry the bank's code, but do not fall with its volume."""
 FILE_EFFECT = 0.65
@@ -99,13 +101,17 @@ def score_counts(
         + (late_deficits.max() / 2) ** 2
     )
 
-    counts = slots.variances, errors, measure_volume_changes(slots.volumes)
+    weights, changes = slots.weights, measure_volume_changes(slots.volumes)
+    # A delay and its release move the two directions of a window in turn, and never in one slot.
+    chances = CHANCE_DEVIATION * np.sqrt(slots.variances)
+    for values, opposite in ((missing, slots.effects), (extra, -slots.effects)):
+        values -= values.clip(0, DELAY_FACTOR * (opposite - chances).clip(0)[:, ::-1])
     scores = {
-        "missing_rows": score_windows(-1, missing, *counts),
-        "extra_rows": score_windows(1, extra, *counts),
+        "missing_rows": score_windows(-1, missing, slots.variances, errors, weights, changes),
+        "extra_rows": score_windows(1, extra, slots.variances, errors, weights, changes),
         # A row that moves between two pairs adds to the variance of both.
         "misrouted_rows": score_windows(
-            0.5, slots.scatters, slots.scatter_variances, scatter_errors
+            0.5, slots.scatters, slots.scatter_variances, scatter_errors, weights
         ),
     }
     opposite_variances = np.nan_to_num(slots.variances[:, ::-1], posinf=0)
@@ -115,10 +121,11 @@ def score_counts(
         errors,
     )
     for name, index in (("missing_debits", [DEBIT]), ("missing_credits", [CREDIT])):
-        score = score_windows(-1, *(each[..., index] for each in (one_sided, *counts)))
+        gross = (each[..., index] for each in (one_sided, slots.variances, errors))
+        score = score_windows(-1, *gross, weights, changes[..., index])
         if score.deviation > NET_MARGIN:
-            limit = score_windows(-1, *(each[..., index] for each in net)).deviation + NET_MARGIN
-            score = score._replace(deviation=min(score.deviation, limit))
+            limit = score_windows(-1, *(each[..., index] for each in net), weights).deviation
+            score = score._replace(deviation=min(score.deviation, limit + NET_MARGIN))
         scores[name] = score
     if not is_flagged:  # Counts that could hide a drop must not confirm a fall in volume.
         error = max(scores["missing_rows"].latest_error, float(late_deficits.max()))

@@ -55,17 +55,19 @@ def score_windows(
     values: FloatArray,
     variances: FloatArray,
     lasting_errors: FloatArray,
+    slot_weights: FloatArray,
     volume_changes: FloatArray | None = None,
 ) -> SlotScore:
     """Test whether `values` [age, direction] are positive in every direction.
 
     A value times `scale` is an effect. `lasting_errors` [direction] are the same in every slot, so
-    no window averages them out. `volume_changes` is from `measure_volume_changes`.
+    no window averages them out. `slot_weights` is `RecentSlots.weights`, and `volume_changes` is
+    from `measure_volume_changes`.
     """
     terms, precisions = values / variances, np.cumsum(1 / variances, axis=0) + 1e-9
     sums = np.cumsum(terms, axis=0)
     # The largest outlier counts like the second largest, so that one late part opens no incident.
-    outliers = np.maximum(terms - MAX_SLOT_DEVIATION / np.sqrt(variances), 0)
+    outliers = np.maximum(terms - MAX_SLOT_DEVIATION * np.sqrt(slot_weights / variances), 0)
     largest, second = np.maximum.accumulate(outliers), np.zeros_like(outliers)
     second[1:] = np.maximum.accumulate(np.minimum(outliers[1:], largest[:-1]))
     means = (sums - largest + second) / precisions
@@ -92,6 +94,8 @@ def score_windows(
     has_ended = means / 2 > np.minimum.accumulate(bounds)
     deviations[has_ended | (scale * means > BURST_EFFECT)] = 0
     age = int((means / errors * (deviations > deviations.max() - 1)).argmax())
+    # The slot of the onset is partly healthy, so the later ones alone can show a larger effect.
+    mean = means[max(age - 1, 0) : age + 1].max()
     # A batch posting can hide a fault, so such a slot is no evidence that the fault has ended.
     limits = np.maximum(OPPOSITE_EFFECT, 2 * np.sqrt(variances[1]))
     # The values of one direction alone include a large tolerance, so a healthy one is negative.
@@ -101,7 +105,7 @@ def score_windows(
     return SlotScore(
         deviation=float(deviations.max()),
         slot_count=age + 1,
-        effect=float(scale * means[age]),
+        effect=float(scale * mean),
         latest_deviation=float(terms[1].sum() / np.sqrt(slot_precision)),
         latest_error=float(abs(scale) / np.sqrt(slot_precision)),
     )

@@ -1,0 +1,57 @@
+"""A slot with many times the usual rows at all banks is evidence, unless they are postings."""
+
+import numpy as np
+import pytest
+
+from fedspectra.reconciliation.series import CREDIT, DEBIT
+from tests.support.reconciliation import START, Network, Rounds
+
+SURGE_SLOT = 5
+"""It is complete in the step after it."""
+
+
+def create_surge_network(bank_count, row_count, batch_share=0.0):
+    """All banks have 30 times their rows in `SURGE_SLOT`."""
+    network = Network((1,) * bank_count, 10, batch_share, row_count)
+    debits = network.rng.poisson(40 * row_count / bank_count * (1 - np.eye(bank_count)))
+    network.counts[START + SURGE_SLOT, :, DEBIT] = debits
+    credits = network.rng.binomial(debits.T, 0.994 * (1 - batch_share))
+    network.counts[START + SURGE_SLOT, :, CREDIT] = credits
+    return network
+
+
+@pytest.mark.parametrize(("row_count", "batch_share"), [(300, 0.0), (1000, 0.3)])
+def test_fault_is_flagged_with_one_usual_slot_and_a_surge(row_count, batch_share):
+    network = create_surge_network(12, row_count, batch_share)
+    for bank, factor in ((2, 0.8), (5, 0.8), (7, 0.5), (8, 0.8)):
+        network.scale_rows(bank, factor, SURGE_SLOT - 1)
+    incidents = Rounds(network).run_steps(range(SURGE_SLOT + 2)).incidents
+    assert {name: each.kind for name, (each,) in incidents.items()} == dict.fromkeys(
+        ("b02", "b05", "b07", "b08"), "drop"
+    )
+
+
+@pytest.mark.parametrize(("factor", "kind"), [(0.8, "drop"), (1.2, "phantom")])
+def test_fault_of_the_surge_alone_is_flagged_once_its_rows_cannot_be_late(factor, kind):
+    network = create_surge_network(12, 300)
+    network.scale_rows(1, factor, SURGE_SLOT, SURGE_SLOT + 1)
+    ((name, (incident,)),) = Rounds(network).run_steps().incidents.items()
+    assert (name, incident.kind) == ("b01", kind)
+
+
+@pytest.mark.parametrize("late_share", [0.0, 0.2, 0.5])
+def test_surge_with_a_file_that_is_one_round_late_opens_no_incident(late_share):
+    network = create_surge_network(12, 300)
+    true_counts, rounds = network.counts.copy(), Rounds(network)
+    network.scale_rows(1, 1 - late_share, SURGE_SLOT, SURGE_SLOT + 1)
+    rounds.run_steps(range(SURGE_SLOT + 2))
+    network.counts = true_counts
+    assert rounds.run_steps(range(SURGE_SLOT + 2, 10)).incidents == {}
+
+
+@pytest.mark.parametrize(("batch_share", "poster_count"), [(0.0, 9), (0.3, 11)])
+def test_postings_of_most_banks_for_90_minutes_open_no_incident(batch_share, poster_count):
+    network = Network((1,) * 12, 30, batch_share, 600)
+    rows = network.counts[START + 6 : START + 24, -poster_count:]
+    rows += network.rng.poisson(rows.mean(axis=0), rows.shape)
+    assert Rounds(network).run_steps().incidents == {}
