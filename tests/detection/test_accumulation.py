@@ -112,3 +112,18 @@ def test_fault_that_returns_after_four_hours_ends_as_soon_as_the_first():
 def test_evidence_accumulates_across_slots_without_a_score_and_fades_without_any():
     assert accumulate(create_intervals(([Score(3.0, 0.1)] + [{}] * 11) * 4)).incidents
     assert not accumulate(create_intervals([Score(3.0, 0.1)] + [{}] * 72)).accumulators
+
+
+@pytest.mark.parametrize(
+    ("rates", "expected_rate"),
+    [
+        ({"dormant_pairs": 0.26, "new_pairs": 0.13, "repeated_legs": 0.11}, 0.195),
+        ({"new_pairs": 0.2, "internal_pairs": 0.02}, 0.2),
+        ({"id_gaps": 0.3, "time_gaps": 0.2}, 0.3),
+    ],
+    ids=["phantoms", "side_effect", "drop"],
+)
+def test_rate_of_phantoms_is_the_mean_of_their_two_highest_estimates(rates, expected_rate):
+    scores = {name: Score(8.0, 0.02, rate) for name, rate in rates.items()}
+    (incident,) = accumulate(create_intervals([scores] * 10)).incidents
+    assert incident.rate == expected_rate

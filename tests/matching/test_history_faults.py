@@ -42,6 +42,7 @@ def test_fault_in_the_history_is_flagged_at_once_until_it_ends(payments, change,
     )
     assert bank_id == "banka" and incident.opened_version <= 3
     assert abs(START_TIME - incident.started_at - day_count * DAY_SECONDS) <= 1.01 * DAY_SECONDS
+    assert incident.has_unknown_onset == (day_count == 7)
     assert LAST_FAULTY_STEP < incident.closed_version <= LAST_FAULTY_STEP + 12
 
 

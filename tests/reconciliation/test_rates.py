@@ -1,8 +1,11 @@
 """The rate and the onset of an incident that the counts show."""
 
+from types import SimpleNamespace
+
 import pytest
 
-from tests.support.reconciliation import MIDNIGHT, DailyNetwork, Network, Rounds
+from fedspectra.detection.incident_reports import create_reports, format_incident_time
+from tests.support.reconciliation import MIDNIGHT, START, DailyNetwork, Network, Rounds
 
 
 @pytest.mark.parametrize("is_stream", [True, False])
@@ -21,3 +24,15 @@ def test_first_rate_of_a_drop_omits_the_partly_healthy_slot_of_its_onset(rate):
     network.scale_rows(1, 1 - rate, 5)
     (incident,) = Rounds(network).run_steps().incidents["b01"]
     assert incident.rate == pytest.approx(rate, rel=0.12)
+
+
+@pytest.mark.parametrize("first_step", [-START, MIDNIGHT])
+def test_onset_is_unknown_if_the_drop_spans_all_compared_days(first_step):
+    network = DailyNetwork(2)
+    network.scale_rows(1, 0.6, first_step)
+    (incident,) = Rounds(network).run_steps(range(0, network.step_count, 12)).incidents["b01"]
+    entry = SimpleNamespace(client_id="b01", incidents=[incident], counterparty_counts=None)
+    (report,) = create_reports(entry, current_time=0)
+    is_unknown = first_step == -START
+    assert (format_incident_time(report, "started_at") == "unknown") == is_unknown
+    assert report.summary.endswith("or earlier") == is_unknown

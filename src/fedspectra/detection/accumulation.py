@@ -144,6 +144,7 @@ def list_findings(bank: BankState, context: RoundContext) -> list[Finding]:
             first_snapshot=accumulator.first_snapshot,
             started_at=accumulator.started_at,
             recovered_at=accumulator.recovered_at if accumulator.recovery else None,
+            has_unknown_onset=accumulator.has_unknown_onset,
         )
         findings.append(finding)
     return findings

@@ -24,6 +24,7 @@ class Accumulator(Message, frozen=True, kw_only=True, omit_defaults=True):
 
     first_snapshot: int
     started_at: int | None
+    has_unknown_onset: bool = False
     total: float = 0.0
     slot_count: float = 0.0
     deviation_sum: float = 0.0
@@ -53,7 +54,11 @@ def add_score(
         if increment < _EPSILON:
             return None
         started_at = interval.start_time and interval.start_time - score.age * SLOT_SECONDS
-        accumulator = Accumulator(first_snapshot=interval.snapshot, started_at=started_at)
+        accumulator = Accumulator(
+            first_snapshot=interval.snapshot,
+            started_at=started_at,
+            has_unknown_onset=interval.has_unknown_onset,
+        )
     recovery = 0.0
     if accumulator.is_alarmed:
         increment = max(increment, 0.0)

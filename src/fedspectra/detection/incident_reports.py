@@ -31,6 +31,7 @@ def _create_report(entry: Contributor, incident: Incident, current_time: float) 
     evidence = sorted(incident.evidence.items(), key=lambda item: -abs(item[1]))
     disagreement = describe_disagreement(incident, entry.counterparty_counts)
     first_onset = None if incident.has_revised_onset else incident.started_at
+    onset = None if incident.has_unknown_onset else incident.started_at
     key = f"{incident.opened_version} {first_onset}"
     if incident.opening_index and first_onset is None:
         key += f" {incident.opening_index}"
@@ -40,7 +41,7 @@ def _create_report(entry: Contributor, incident: Incident, current_time: float) 
         bank_id=entry.client_id,
         kind=incident.cause,
         rate=incident.rate,
-        started_at=select_time("started_at", incident.started_at),
+        started_at=select_time("started_at", onset),
         detected_at=select_time("detected_at", incident.detected_at),
         ended_at=None if incident.is_open else select_time("ended_at", incident.ended_at),
         opened_version=incident.opened_version,

@@ -53,6 +53,7 @@ class Finding(NamedTuple):
     started_at: int | None = None
     recovered_at: int | None = None
     """While it `is_recovering`: the time since which the fault has been absent."""
+    has_unknown_onset: bool = False
 
 
 def create_alarm(name: str, kind: FaultKind, level: float, first_snapshot: int) -> Finding:
@@ -155,6 +156,7 @@ def update_incidents(
             opened_version=version,
             opening_index=sum(each.opened_version == version for each in incidents),
             started_at=started_at,
+            has_unknown_onset=cause.has_unknown_onset and started_at == cause.started_at,
             detected_at=data_time,
         )
         return (*_evict_incident(incidents), opened)
@@ -165,6 +167,7 @@ def update_incidents(
                 current,
                 started_at=cause.started_at,
                 first_snapshot=cause.first_snapshot,
+                has_unknown_onset=cause.has_unknown_onset,
                 has_revised_onset=True,
             )
     # Only a new alarm changes the kind, because the last alarm to end may be a side effect.
@@ -295,10 +298,14 @@ def _select_row_alarms(alarms: Sequence[Finding]) -> Sequence[Finding]:
 
 
 def _select_cause(alarms: Sequence[Finding]) -> Finding:
-    """Return the finding that names the fault."""
+    """Return the finding that names the fault, with the fault's rate."""
     alarms = _select_row_alarms(alarms)
     min_rate = PARAMETERS.side_effect_share * max(alarm.rate for alarm in alarms)
-    return min(
+    cause, *others = sorted(
         (alarm for alarm in alarms if alarm.rate >= min_rate),
         key=lambda alarm: (KIND_PRECEDENCE.index(alarm.kind), -alarm.rate),
     )
+    # Each test sees only some phantoms or extrapolates from them, so the highest rate is too high.
+    if others and cause.kind == others[0].kind == "phantom" and not others[0].is_recovering:
+        return cause._replace(rate=round((cause.rate + others[0].rate) / 2, 3))
+    return cause

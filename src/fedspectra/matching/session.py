@@ -18,6 +18,7 @@ from fedspectra.matching.clocks import DataClock, find_latest_time
 from fedspectra.matching.envelopes import Envelope
 from fedspectra.matching.exchange import Exchange
 from fedspectra.matching.history import KnownFaults
+from fedspectra.matching.history_rows import HISTORY_SLOTS
 from fedspectra.matching.ledger import CREDIT, DEBIT, OWN, PEER
 from fedspectra.matching.matcher import Fault
 from fedspectra.matching.parameters import PARAMETERS, Parameters
@@ -196,6 +197,7 @@ class MatchingSession:
             start_time=self._clock.time - slot_count * SLOT_SECONDS,
             end_time=self._clock.time,
             scores=scores,
+            has_unknown_onset=any(each and each.age >= HISTORY_SLOTS for each in faults.values()),
         )
         return Evidence(previous_token=cursor.token if cursor else None, intervals=(interval,))
 

@@ -57,6 +57,8 @@ class Interval(Message, frozen=True, kw_only=True, omit_defaults=True):
     weight: Annotated[float, Meta(ge=0, le=SLOTS_PER_DAY)] = 1.0
     """Number of slots for which the scores count."""
     scores: dict[Name, Score] = {}
+    has_unknown_onset: bool = False
+    """Its fault spans all the rows that were compared, so it may have begun before them."""
 
 
 class Evidence(Message, frozen=True, kw_only=True, omit_defaults=True):

@@ -22,6 +22,8 @@ class Incident(Message, frozen=True, kw_only=True, omit_defaults=True):
     closed_version: int | None = None
     started_at: int | None = None
     """Estimated onset."""
+    has_unknown_onset: bool = False
+    """The fault was already present at `started_at`, where its evidence begins."""
     has_revised_onset: bool = False
     """It opened without `started_at`, for labels or features, and a fault of the rows followed."""
     detected_at: int | None = None

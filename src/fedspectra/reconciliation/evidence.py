@@ -63,9 +63,12 @@ def create_slot_interval(
 
 
 def create_daily_interval(
-    fault: DailyFault, snapshot: int, cursor: Cursor | None, is_stream: bool
+    fault: DailyFault, oldest_day: int, snapshot: int, cursor: Cursor | None, is_stream: bool
 ) -> Interval | None:
-    """Return the scores of `fault`, unless `cursor` has counted the same result of its days."""
+    """Return the scores of `fault`, unless `cursor` has counted the same result of its days.
+
+    `oldest_day` is the first one that was compared.
+    """
     effect = float(fault.effects.sum() / max(np.count_nonzero(fault.effects), 1))
     levels = {
         "missing_daily_rows": fault.level * (effect < 0),
@@ -86,6 +89,7 @@ def create_daily_interval(
         token=token,
         snapshot=snapshot,
         start_time=start_day * DAY_SECONDS,
+        has_unknown_onset=fault.level > CLOSING_LEVEL and start_day == oldest_day,
         scores={
             name: _create_score(DRIFT + DEVIATIONS_PER_LEVEL * (level - 1), 0.0, effect)
             if level > CLOSING_LEVEL

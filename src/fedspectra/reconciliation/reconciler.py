@@ -197,7 +197,8 @@ class Reconciler:
             if new is None or self._backlog.explains_fault(new):
                 return None
             fault = new
-        return create_daily_interval(fault, counts.snapshot, cursors.get(DAILY_SOURCE), is_stream)
+        cursor, oldest_day = cursors.get(DAILY_SOURCE), int(days.sums.days[-1])
+        return create_daily_interval(fault, oldest_day, counts.snapshot, cursor, is_stream)
 
     def _get_link(self, name: str) -> Link:
         if name not in self._links:

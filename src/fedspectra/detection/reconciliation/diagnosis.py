@@ -34,4 +34,5 @@ def describe_disagreement(
         return None
     if incident.started_at is None or not 0 <= incident.started_at < 10**10:
         return text
-    return f"{text}, since {datetime.fromtimestamp(incident.started_at, UTC):%F %R} bank time"
+    onset = f"{datetime.fromtimestamp(incident.started_at, UTC):%F %R} bank time"
+    return f"{text}, since {onset}{' or earlier' * incident.has_unknown_onset}"

@@ -219,7 +219,10 @@ class EvidenceRecord:
         ranks = [(alarm.kind == "stale") + 2 * (alarm.kind in ACCOUNT_KINDS) for alarm in alarms]
         leading = [alarm for alarm, rank in zip(alarms, ranks, strict=True) if rank == min(ranks)]
         causes = [each for each in leading if all(each.rate >= 0.4 * o.rate for o in leading)]
-        cause = min(causes, key=lambda each: (KINDS.index(each.kind), -each.rate), default=None)
+        causes.sort(key=lambda each: (KINDS.index(each.kind), -each.rate))
+        cause = causes[0] if causes else None
+        if [each.kind for each in causes[:2]] == ["phantom"] * 2 and not causes[1].is_recovering:
+            cause = cause._replace(rate=round((cause.rate + causes[1].rate) / 2, 3))
         if was_flagged and _has_ended(incident := self.incidents[-1], alarms, cause, recovered_at):
             incident.ended_at, was_flagged = ended_at, False
             if None not in (ended_at, incident.started_at):
