@@ -118,13 +118,13 @@ def score_counts(
     net = (
         one_sided - DELAY_FACTOR * (slots.effects + slots.ignored_excesses)[:, ::-1],
         slots.variances + DELAY_FACTOR**2 * opposite_variances,
-        errors,
     )
     for name, index in (("missing_debits", [DEBIT]), ("missing_credits", [CREDIT])):
-        gross = (each[..., index] for each in (one_sided, slots.variances, errors))
-        score = score_windows(-1, *gross, weights, changes[..., index])
+        values, variances, lasting = one_sided[:, index], slots.variances[:, index], errors[index]
+        score = score_windows(-1, values, variances, lasting, weights, changes[..., index])
         if score.deviation > NET_MARGIN:
-            limit = score_windows(-1, *(each[..., index] for each in net), weights).deviation
+            values, variances = (each[:, index] for each in net)
+            limit = score_windows(-1, values, variances, lasting, weights).deviation
             score = score._replace(deviation=min(score.deviation, limit + NET_MARGIN))
         scores[name] = score
     if not is_flagged:  # Counts that could hide a drop must not confirm a fall in volume.
