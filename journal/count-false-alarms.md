@@ -127,7 +127,7 @@ per snapshot. With one round, one fault of `held_out` was lost: 40.6% against 41
 
 ## Open
 - At the end of a payday in `mixed_rails` with 3 times the rows, most references had posted for over half an hour. Their slots were no longer marked, probably because the burst had become the median of their last hour.
-  One bank alarmed, and three others reached 4.1 to 4.3. A larger lasting error did not remove the alarm.
+  One bank alarmed, and three others reached 4.1 to 4.3. A larger lasting error did not remove the alarm. A [later change](bugs/long-posting-flags-healthy-bank.md) addresses that cause.
 - Banks with dates only have no slots. Their deliveries have arrival times, which could serve as slots after some hours of observation. Not built.
 - The misses that began in the history were below the daily limits: a lost channel of 18% to 30% and truncated pages of 24%, against 20% for a deficit that all pairs share and 30% otherwise.
   Healthy banks share deficits of 13%, so I left the limits.

@@ -1,5 +1,6 @@
 """The rate and the onset of an incident that the counts show."""
 
+import statistics
 from types import SimpleNamespace
 
 import pytest
@@ -36,3 +37,12 @@ def test_onset_is_unknown_if_the_drop_spans_all_compared_days(first_step):
     is_unknown = first_step == -START
     assert (format_incident_time(report, "started_at") == "unknown") == is_unknown
     assert report.summary.endswith("or earlier") == is_unknown
+
+
+@pytest.mark.xfail(reason="references with the same drop count until they are flagged", strict=True)
+def test_first_rates_of_a_drop_that_30_percent_of_the_banks_share_are_unbiased():
+    network = Network((1,) * 30, step_count=7, row_count=60)
+    for bank in range(9):
+        network.scale_rows(bank, 0.8, 4)
+    rates = [each.rate for (each,) in Rounds(network).run_steps().incidents.values()]
+    assert statistics.median(rates) == pytest.approx(0.2, rel=0.1)

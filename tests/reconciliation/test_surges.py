@@ -49,9 +49,16 @@ def test_surge_with_a_file_that_is_one_round_late_opens_no_incident(late_share):
     assert rounds.run_steps(range(SURGE_SLOT + 2, 10)).incidents == {}
 
 
-@pytest.mark.parametrize(("batch_share", "poster_count"), [(0.0, 9), (0.3, 11)])
-def test_postings_of_most_banks_for_90_minutes_open_no_incident(batch_share, poster_count):
-    network = Network((1,) * 12, 30, batch_share, 600)
+WEAK_BURST = pytest.mark.xfail(reason="a posting near BURST_FACTOR becomes the level", strict=True)
+
+
+@pytest.mark.parametrize(
+    ("batch_share", "poster_count", "size"),
+    [(0.0, 9, 1.0), (0.3, 11, 1.0), pytest.param(0.3, 11, 0.7, marks=WEAK_BURST)],
+)
+def test_postings_of_most_banks_for_90_minutes_open_no_incident(batch_share, poster_count, size):
+    network = Network((1,) * 12, 36, batch_share, 600, seed=2)
+    usual = network.counts[START : START + 6, -poster_count:].mean(axis=0)
     rows = network.counts[START + 6 : START + 24, -poster_count:]
-    rows += network.rng.poisson(rows.mean(axis=0), rows.shape)
+    rows += network.rng.poisson(size * usual, rows.shape)
     assert Rounds(network).run_steps().incidents == {}
