@@ -97,7 +97,7 @@ class Client:
         self._observed_version: int | None = None
         self._saved_version: ModelVersion | None = None
         self._has_checked_input = self._is_other_client_active = self._is_prepared = False
-        self._clock_steps, self._shared_origin = ClockSteps(), SharedOrigin()
+        self._clock_steps, self._shared_origin = ClockSteps(config.state_directory), SharedOrigin()
         self._ingested_source = config.source
         self._source_totals = SourceTotalsWorker(config.feed.allowed_lateness, self._steps)
         self._counterparties = CounterpartyWorker(config, self._steps)

@@ -24,6 +24,7 @@ STATE_ENTRIES: dict[str, Kind] = {
     "epochs": "derived",
     "erasures-applied.json": "derived",
     "arrivals.json": "disposable",
+    "clock-steps.json": "disposable",
     "certificate.pem": "disposable",
     "correction.safetensors": "disposable",
     "erasure-ages.json*": "disposable",
