@@ -1,6 +1,6 @@
 """The traffic and time of hashes and counts at a bank with rows for every other in each round.
 
-python -m benchmarks.matching.hub [--quick] [--banks N] [--rows N]
+python -m benchmarks.matching.hub [--quick] [--banks N] [--rows N] [--days N] [--references]
 """
 
 import argparse
@@ -14,14 +14,19 @@ from benchmarks.matching.network import START_TIME, MatchingNetwork
 from benchmarks.matching.replay import START_ROUND_COUNT, SnapshotSeries
 from fedspectra.reconciliation.timeline import build_timeline
 
-HISTORY_STEP_COUNT, STEP_COUNT = 576, 20
+HISTORY_DAY_COUNT, STEP_COUNT = 2, 20
 ACCOUNT_COUNT = 10_000
 
 
-def create_rows(peer: int, rows_per_step: float) -> pl.DataFrame:
+def create_rows(
+    peer: int,
+    rows_per_step: float,
+    day_count: int = HISTORY_DAY_COUNT,
+    has_references: bool = False,
+) -> pl.DataFrame:
     """Return the instant payments between the bank "hub" and the bank with the index `peer`."""
     random = np.random.default_rng(peer)
-    steps = np.arange(-HISTORY_STEP_COUNT, STEP_COUNT + 1)
+    steps = np.arange(-288 * day_count, STEP_COUNT + 1)
     steps = steps.repeat(random.poisson(rows_per_step, len(steps)))
     count, names = len(steps), pl.Series(["hub", f"peer{peer}"])
     payers = random.integers(2, size=count)
@@ -29,7 +34,10 @@ def create_rows(peer: int, rows_per_step: float) -> pl.DataFrame:
     for name, sides in (("src", payers), ("dst", 1 - payers)):
         columns[name] = sides * peer * ACCOUNT_COUNT + random.integers(ACCOUNT_COUNT, size=count)
         columns[f"{name}_bank"] = names.gather(sides)
-    return pl.DataFrame(columns | {"timestamp": START_TIME + 300 * (steps - random.random(count))})
+    columns["timestamp"] = START_TIME + 300 * (steps - random.random(count))
+    if has_references:
+        columns["end_to_end_id"] = random.integers(1, 2**62, count)
+    return pl.DataFrame(columns)
 
 
 def create_series(index: int, rows: pl.DataFrame) -> SnapshotSeries:
@@ -42,10 +50,13 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--banks", type=int, default=400)
     parser.add_argument("--rows", type=int, default=20_000, help="the hub's rows per round")
+    parser.add_argument("--days", type=int, default=HISTORY_DAY_COUNT, help="of history")
+    parser.add_argument("--references", action="store_true", help="add end_to_end_id")
     parser.add_argument("--quick", action="store_true")
     arguments = parser.parse_args()
     bank_count, row_count = (10, 500) if arguments.quick else (arguments.banks, arguments.rows)
-    rows = {peer: create_rows(peer, row_count / (bank_count - 1)) for peer in range(1, bank_count)}
+    options = row_count / (bank_count - 1), arguments.days, arguments.references
+    rows = {peer: create_rows(peer, *options) for peer in range(1, bank_count)}
     series = {f"peer{peer}": create_series(peer, each) for peer, each in rows.items()}
     series["hub"] = create_series(0, pl.concat(rows.values()).sort("step"))
     network = MatchingNetwork(series)

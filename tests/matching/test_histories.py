@@ -54,6 +54,33 @@ def test_row_of_a_typical_pair_takes_under_20_bits():
     assert 8 * len(encode_history(create_history(2600, 4), (0,))) < 20 * 2600
 
 
+@pytest.mark.parametrize("columns", [{"amount"}, {"amount", "end_to_end_key"}])
+@pytest.mark.parametrize("rows_per_slot", [440, 890, 990, 1790])
+def test_histories_of_a_start_among_400_banks_leave_2_of_8_megabytes(rows_per_slot, columns):
+    """Keys, counts and the first rounds take those. One day of rows stands for seven."""
+    random, row_count = np.random.default_rng(0), 288 * rows_per_slot
+    values = {
+        "timestamp": np.linspace(0, DAY_SECONDS, row_count),
+        "src_bank": np.zeros(row_count, np.uint16),
+        "dst_bank": random.integers(1, 400, row_count),
+    }
+    graph = SimpleNamespace(
+        snapshot_row_count=row_count,
+        transfer_parts=(),
+        time_kind="instant",
+        get_column=values.get,
+        has_column={*values, *columns}.__contains__,
+    )
+    levels = RowSampler(2, None).select_levels(graph, np.arange(-1, 399))
+    key, counts = PairKey(bytes(32), "banka", "bankb"), np.bincount(values["dst_bank"] - 1)
+    histories = (
+        create_history(7 * len(columns) * counts[peer] >> level, 4 | 8 * (len(columns) - 1))
+        for peer, level in levels.items()
+    )
+    size = sum(len(key.encrypt_envelope(encode_history(each, (0, 1)))) for each in histories)
+    assert 2e6 < size < 6e6
+
+
 @pytest.mark.parametrize(
     "content",
     [
@@ -238,3 +265,18 @@ def test_checkpoint_depends_on_the_parts_of_the_last_seven_days(change, expected
         b"b" if change == "secret" else b"a",
     )
     assert later.find_row(peer, checkpoint) == expected_row
+
+
+def test_checkpoint_depends_on_a_long_part_that_is_sorted_newest_first():
+    def create_checkpoints(first_digest):
+        days = [*range(20, 0, -1), 21, 22, 23]
+        parts = [TransferPart("", first_digest, 0, 20)]
+        parts += [TransferPart("", str(row), row, row + 1) for row in (20, 21, 22)]
+        times = np.array(days) * float(DAY_SECONDS)
+        graph = SimpleNamespace(transfer_parts=parts, get_column=lambda name: times)
+        return Checkpoints(graph, (), b"a")
+
+    peer = Peer(0, "bankb", ("BANKB",), key=PairKey(bytes(32), "banka", "bankb"))
+    checkpoint = create_checkpoints("faulty").compute_latest(peer)
+    assert create_checkpoints("faulty").find_row(peer, checkpoint) == 23
+    assert create_checkpoints("corrected").find_row(peer, checkpoint) is None

@@ -96,7 +96,9 @@ class Exchange:
         directory, code_peers = self._directory, self._directory.map_codes(graph.bank_codes)
         has_export = start < graph.snapshot_row_count
         if (self._row_count, start) != (graph.snapshot_row_count,) * 2:
-            self._checkpoints = Checkpoints(graph, self._conditions, directory.secret)
+            self._checkpoints = Checkpoints(
+                graph, self._conditions, directory.secret, self._checkpoints
+            )
             self._levels = None
         self.expired_row_count += (self._row_count or start) - start
         self._row_count = graph.snapshot_row_count

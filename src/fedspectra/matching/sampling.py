@@ -20,9 +20,10 @@ from fedspectra.matching.ledger import ACCOUNTS, CREDIT, KEY_KINDS, REFERENCE
 from fedspectra.protocol.evidence import SLOT_SECONDS, SLOTS_PER_DAY
 
 NO_PEER = -1
-_PAIR_ROWS_RANGE = (2.0, 32.0)
-"""Bounds on a pair's limit of sampled rows per slot. With more, rows in flight fill the hashes."""
-_BANK_ROWS_PER_SLOT = 1000.0
+_MIN_PAIR_HASHES, _MAX_PAIR_ROWS = 2.0, 32.0
+"""Bounds on a pair's limit per slot. With more rows, those in flight fill the hashes."""
+_BANK_HASHES_PER_SLOT = 900.0
+"""A history has a hash of each kind per row. So many keep a start among 400 banks under 8 MB."""
 _COMPARED_EXPORT_COUNT = 24
 _CHUNK_ROW_COUNT = 1 << 20
 _CELL_MULTIPLIER = 0x9E3779B1
@@ -102,10 +103,11 @@ class RowSampler:
             counts += np.bincount(rows.peers, minlength=len(counts))
             slot_count = max(slot_count, rows.ages.max(initial=0))
         rates = counts / max(slot_count, SLOTS_PER_DAY)
-        limits = np.geomspace(*_PAIR_ROWS_RANGE, 17)
-        totals = np.minimum(rates, limits[:, None]).sum(axis=1)
-        limit = limits[totals <= _BANK_ROWS_PER_SLOT].max(initial=limits[0])
-        levels = np.ceil(np.log2(np.maximum(rates / limit, 1)))
+        kind_count = len(list_key_kinds(graph))
+        for limit in np.geomspace(_MAX_PAIR_ROWS, _MIN_PAIR_HASHES / kind_count, 81):
+            levels = np.ceil(np.log2(np.maximum(rates / limit, 1)))
+            if kind_count * (rates / 2**levels).sum() <= _BANK_HASHES_PER_SLOT:
+                break
         return {int(peer): int(levels[peer]) for peer in np.flatnonzero(counts)}
 
     def sample_history(
