@@ -162,3 +162,21 @@ def test_peer_cannot_get_further_hashes_with_a_second_key_under_its_certificate(
     second_offer = msgspec.msgpack.encode([msgspec.msgpack.decode(offer)[0], public_key, signature])
     with pytest.raises(ValueError, match="another key than the one pinned"):
         network.keys["banka"].derive_pair_key("banky", second_offer)
+
+
+@pytest.mark.xfail(
+    reason="only a bank with unchanged rows continues its streams",
+    raises=AssertionError,
+    strict=True,
+)
+def test_sizes_do_not_show_whether_the_rows_of_a_restarted_bank_have_changed():
+    sizes = []
+    for is_corrected in (False, True):
+        run = Consortium(payments=create_payments(3, 40, 10)).run_steps(5)
+        series = run.series["banka"]
+        if is_corrected:
+            series.parts = (series.parts[0]._replace(digest="new"), *series.parts[1:])
+        run.network.restart_bank("banka")
+        run.traffic.clear()
+        sizes.append(max(map(len, list_ciphertexts(run.run_steps(10), "banka", "bankb"))))
+    assert sizes[0] == sizes[1]
