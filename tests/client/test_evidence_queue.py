@@ -86,12 +86,15 @@ def test_late_evidence_is_sent_unless_it_is_outdated(changes, names, is_kept, is
     assert [i.token for each in evidence.values() for i in each.intervals] == ["1", "2"] * is_kept
 
 
-def test_late_evidence_is_sent_although_each_export_replaces_a_part():
+@pytest.mark.parametrize(
+    ("names", "expected"), [("bcdefg", [2, 3, 4, 5]), ("bbccdd", [1, 3, 4, 5])]
+)
+def test_late_evidence_is_sent_although_each_export_replaces_a_part(names, expected):
     queue, bank, counted = EvidenceQueue(), BankState(), []
-    for slot, name in enumerate("bcdefg", 1):
+    for slot, name in enumerate(names, 1):
         queue.observe_entry(bank.copy())
         parts = create_parts("a" + name)
         evidence = queue.attach_evidence(create_update(), parts).report.evidence
         counted += add_evidence(bank, evidence, RoundContext(slot)).get(SOURCE, ())
         queue.add_evidence(create_evidence(slot), queue.create_basis(parts))
-    assert [each.end_time for each in counted] == [2, 3, 4, 5]
+    assert [each.end_time for each in counted] == expected

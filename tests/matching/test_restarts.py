@@ -56,13 +56,9 @@ def test_fault_in_the_rows_of_a_downtime_is_flagged_at_the_start(
 
 
 def test_fault_in_the_first_append_is_flagged():
-    is_early = STEP.is_between(1, 8)
-
-    def merge_parts(rows):
-        return rows.with_columns(step=pl.when(is_early).then(8).otherwise(STEP))
-
-    changes = {"banka": lambda rows: merge_parts(copy_rows(0.3, 1, 8)(rows))}
-    consortium = Consortium(changes, create_payments(6, 200, 12)).run_steps(12)
+    consortium = Consortium({"banka": copy_rows(0.3, 1, 12)}, create_payments(6, 200, 15))
+    consortium.run_steps(0).step = 12
+    consortium.run_steps(15)
     assert consortium.get_incidents().keys() == {"banka"}
 
 

@@ -56,8 +56,8 @@ class EvidenceQueue:
         self._entry: Contributor | None = None
         self._queues: dict[str, _SourceQueue] = {}
         self._parts: tuple[TransferPart, ...] = ()
-        self._was_rewritten = False
-        """The snapshot of the previous update, and whether that had replaced rows."""
+        self._rewrite_count = 0
+        """The snapshot of the previous update, and how many in a row had replaced rows by then."""
         self._generation = 0
         """Increases when all evidence is outdated, also that of a running comparison."""
 
@@ -113,10 +113,12 @@ class EvidenceQueue:
         """Return `update`, whose snapshot has `parts`, with the queued evidence."""
         evidence = dict(update.report.evidence)
         with self._lock:
-            is_rewritten = bool(self._parts) and not _has_rows(parts, self._parts)
+            if self._parts and parts != self._parts:
+                self._rewrite_count = (
+                    0 if _has_rows(parts, self._parts) else self._rewrite_count + 1
+                )
             # A bank that replaces a part with each export corrects nothing by that.
-            is_routine = is_rewritten and self._was_rewritten
-            self._parts, self._was_rewritten = parts, is_rewritten
+            self._parts, is_routine = parts, self._rewrite_count > 1
             for source, queue in self._queues.items():
                 queue.items = [
                     i for i in queue.items if is_routine or _has_rows(parts, i.basis.parts)

@@ -7,6 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedspectra.arrays import BoolArray
+from fedspectra.graph.appends import Append
 from fedspectra.graph.version import Graph
 from fedspectra.matching.ledger import PENDING_SLOTS, WINDOW_SLOTS
 from fedspectra.protocol.evidence import DAY_SECONDS, HOUR_SECONDS, SLOT_SECONDS, round_time
@@ -28,7 +29,8 @@ class RowKinds(NamedTuple):
     is_old: BoolArray
     """The counterparty may no longer have its counterpart."""
     is_moved: BoolArray
-    """It comes from the oldest parts, which have been merged."""
+    """It was in the previous snapshot: in the oldest parts, which have been merged, or in the
+    latest one, which has grown."""
 
 
 def find_latest_time(graph: Graph) -> float | None:
@@ -81,22 +83,25 @@ class DataClock:
         self._slot -= slot_count
         return slot_count
 
-    def add_rows(self, graph: Graph, start: int, slot: int, has_expiries: bool) -> RowKinds:
-        """Advance with the rows of `graph` from `start`, which have arrived in `slot`.
+    def add_rows(self, graph: Graph, append: Append, slot: int, has_expiries: bool) -> RowKinds:
+        """Advance with the `append` of `graph`, which has arrived in `slot`.
 
         The graph `has_expiries` if it has lost its oldest parts since the previous call.
         """
+        start = append.start
         times = graph.get_column("timestamp")[start : graph.snapshot_row_count]
         is_old, is_moved = times < self.time - _WINDOW_SECONDS, np.zeros(len(times), np.bool_)
         if has_expiries and len(first := _sample_times(graph, 0, min(start, _START_ROW_COUNT))):
             is_moved = times < first[len(first) // 2]
+        if append.is_known is not None:
+            is_moved |= append.is_known
         limit = self.time + (slot - self._slot) * SLOT_SECONDS + _WINDOW_SECONDS
         if len(live := times[(times <= limit) & ~(is_old | is_moved)]):
             self.time = round_time(
                 _get_quantile(np.sort(live[:: len(live) // _TIME_SAMPLE_SIZE + 1]), 0.9)
             )
             self._slot, self._stale_append_count = slot, 0
-        elif np.isfinite(times).any():
+        elif np.isfinite(times).any() and not is_moved.all():
             self._stale_append_count += 1
         return RowKinds(is_old, is_moved)
 

@@ -11,8 +11,9 @@ from fedspectra.detection.matching_statistics import (
     UNMATCHED_ROWS,
     UNRECORDED_ROWS,
 )
+from fedspectra.graph.appends import Append, KnownRows, find_append
 from fedspectra.graph.matched_rows import MatchedRows
-from fedspectra.graph.transfers import RowsInParts, TransferPart, find_appended_start
+from fedspectra.graph.transfers import RowsInParts
 from fedspectra.graph.version import Graph
 from fedspectra.matching.clocks import DataClock, find_latest_time
 from fedspectra.matching.envelopes import Envelope
@@ -55,7 +56,9 @@ class MatchingSession:
     def __init__(self, directory: PeerDirectory, parameters: Parameters = PARAMETERS) -> None:
         self._directory, self._parameters = directory, parameters
         self._exchange: Exchange | None = None
-        self._parts: tuple[TransferPart, ...] = ()
+        self._known_rows = KnownRows()
+        self._has_row_order = True
+        """Whether the rows have kept their order during the exchange, as repair needs."""
         self._conditions: object = None
         self.matched_rows: MatchedRows | None = None
         """What the last `assess_rows` has found, if the bank has a fault or an incident."""
@@ -84,26 +87,28 @@ class MatchingSession:
             deferred_names: The peers that get no envelope now. A later one has their rows.
         """
         incidents, slot = entry.incidents if entry else (), int(time // SLOT_SECONDS)
-        earlier_parts, self._parts = self._parts, graph.transfer_parts
-        start = find_appended_start(earlier_parts, self._parts)
+        earlier_parts = self._known_rows.parts
+        append, self._known_rows = find_append(self._known_rows, graph)
         key_kinds, cursor = list_key_kinds(graph), _get_cursor(entry)
         if entry and not earlier_parts and (cursor or _has_appended_rows(graph)):
-            start = graph.snapshot_row_count
+            append = Append(graph.snapshot_row_count)
         conditions = key_kinds, [each.opened_version for each in incidents if each.is_accepted][-1:]
         # An error below leaves no exchange, so that the next round starts from the history.
         exchange, self._exchange = self._exchange, None
-        if start is None or not key_kinds:
+        if append is None or not key_kinds:
             return []
+        start = append.start
         is_clock_reset = slot < self._slot - _MAX_CLOCK_REGRESSION_SLOTS
         if conditions != self._conditions or is_clock_reset or self._clock.is_lost:
             exchange = None
         if exchange is None:
             # Full exports would send a history each, so only an append starts an exchange.
-            if self._parts == earlier_parts:
+            if self._known_rows.parts == earlier_parts:
                 return []
             self._slot, self._conditions = slot, conditions
             latest_time = find_latest_time(graph) or 0
             self._clock, self._has_append = DataClock(latest_time, slot), False
+            self._has_row_order = True
             judged_time = cursor.time if cursor else None
             new_row_start = start if earlier_parts else graph.new_row_start
             unjudged = find_unjudged_period(graph, slot, latest_time, judged_time, new_row_start)
@@ -115,8 +120,9 @@ class MatchingSession:
         if not self._has_append and start < graph.snapshot_row_count:
             self._has_append = True
             exchange.backdate_start(self._clock.backdate_start(graph, slot))
+        self._has_row_order &= append.is_known is None
         has_expiries = bool(earlier_parts) and start < earlier_parts[-1].stop
-        row_kinds = self._clock.add_rows(graph, start, slot, has_expiries)
+        row_kinds = self._clock.add_rows(graph, append, slot, has_expiries)
         known = self._describe_incidents(incidents)
         results = exchange.exchange_rows(
             graph, start, row_kinds, slot, envelopes, known, deferred_names
@@ -146,7 +152,8 @@ class MatchingSession:
     def _locate_rows(self, graph: Graph, positions: NDArray[np.uint32]) -> RowsInParts:
         assert self._exchange is not None
         rows = np.sort(positions - np.uint32(self._exchange.expired_row_count % (1 << 32)))
-        return RowsInParts(self._parts, rows[rows < graph.snapshot_row_count])
+        is_present = (rows < graph.snapshot_row_count) & self._has_row_order
+        return RowsInParts(graph.transfer_parts, rows[is_present])
 
     def _describe_incidents(self, incidents: Sequence[Incident]) -> KnownFaults:
         periods, rates = [], {}

@@ -49,7 +49,7 @@ class Counts:
     elapsed_share: float = 1.0
     """The share of the last slot that lies before the bank's latest row."""
     recount_serial: int = 0
-    """Changes whenever the rows were counted again, and not only appended ones added."""
+    """Changes whenever earlier rows may have changed, and not only new ones were added."""
     is_filtered: bool = False
     """Whether `LateRowFilter` has removed the late rows from `slots`."""
 
@@ -66,6 +66,7 @@ class RowCounter:
         self._code_indices = np.zeros(0, np.int32)
         self._digests: list[str] = []
         self._latest_times: list[float] = []
+        self._series: object = None
 
     def count_rows(
         self, graph: Graph, timeline: Timeline, code_names: Sequence[str | None]
@@ -89,7 +90,8 @@ class RowCounter:
         expired_times = self._latest_times[: len(self._digests) - kept_count]
         is_recent_loss = max(expired_times, default=0) > timeline.start_time + HOUR_SECONDS
         if is_recent_loss or not (kept_count and has_same_codes):
-            previous, serial = None, serial + 1
+            has_grown = not kept_count and has_same_codes and timeline.series is self._series
+            previous, serial = None, serial + (not has_grown)
         new_row_start = parts[kept_count - 1].stop if kept_count else 0
         counter = _PeriodCounter(graph, timeline, code_indices, len(indices), new_row_start)
         days, slots = (previous.days, previous.slots) if previous else (None, None)
@@ -104,7 +106,7 @@ class RowCounter:
             elapsed_share=timeline.elapsed_share,
             recount_serial=serial,
         )
-        self._digests, self._code_indices = digests, code_indices
+        self._digests, self._code_indices, self._series = digests, code_indices, timeline.series
         self._latest_times = [max(timeline.block_maxima[each]) for each in digests]
         return self._counts
 

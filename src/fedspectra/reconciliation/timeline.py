@@ -6,6 +6,7 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
+from fedspectra.graph.appends import Append, KnownRows, find_append
 from fedspectra.graph.transfers import TimeKind, TransferPart
 from fedspectra.graph.version import Graph
 from fedspectra.kernels.threads import run_in_parallel
@@ -34,6 +35,7 @@ MAX_TOTAL_VALUE_DATE_SHARE = 0.5
 rows of the date before them."""
 MIN_GAP_SECONDS, MIN_GAP_ROW_COUNT = 0.8 * SLOT_SECONDS, 16
 """A shorter gap between two parts, or one in which fewer rows are expected, is no absent part."""
+_GROWTH_SUFFIX = " growth"
 MAX_TIME = 3 * 10**9
 """A timestamp after 2065 is a placeholder."""
 
@@ -45,8 +47,13 @@ class Timeline:
     parts: tuple[TransferPart, ...]
     block_maxima: dict[str, list[float]]
     """By part digest: the latest time in each `BLOCK_ROW_COUNT` rows."""
+    known_rows: KnownRows
+    exports: tuple[TransferPart, ...]
+    """The latest parts. For one that has grown, the new rows of each export are a further entry."""
     quantiles: dict[str, NDArray[np.float64]]
-    """By digest of the oldest and the latest parts: `_sample_times`."""
+    """By digest of the oldest parts and of `exports`: `_sample_times`."""
+    series: object
+    """The same for as long as no row has been corrected."""
     time_kind: TimeKind
     has_slots: bool
     start_time: float
@@ -94,10 +101,16 @@ def build_timeline(
     if not (parts := [part for part in graph.transfer_parts if maxima[part.digest]]):
         return None
     oldest = min(parts, key=lambda part: maxima[part.digest])
-    known = previous.quantiles if previous else {}
+    known = dict(previous.quantiles) if previous else {}
+    append, known_rows = find_append(previous.known_rows if previous else KnownRows(), graph)
+    exports, series = parts[-RECENT_PART_COUNT:], object()
+    if previous and append:
+        exports, series = _add_exports(previous.exports, graph, append, known), previous.series
     quantiles = {
-        part.digest: known[part.digest] if part.digest in known else _sample_times(graph, part)
-        for part in (parts[0], oldest, *parts[-RECENT_PART_COUNT:])
+        part.digest: known[part.digest]
+        if part.digest in known
+        else _sample_times(graph, _read_times(graph, part))
+        for part in (parts[0], oldest, *exports)
     }
     if not (samples := [sample for sample in quantiles.values() if len(sample)]):
         return None
@@ -105,24 +118,45 @@ def build_timeline(
     if feed and feed.latest_time is not None and not feed.is_suspended:
         limit = feed.latest_time + LATE_SECONDS
         samples = [sample[sample <= limit] for sample in samples if sample[0] <= limit] or samples
-    end_slot, late_share, elapsed_share = _find_reported_slots(samples, graph.new_row_start > 0)
+    is_stream = graph.new_row_start > 0 or any(i.digest.endswith(_GROWTH_SUFFIX) for i in exports)
+    end_slot, late_share, elapsed_share = _find_reported_slots(samples, is_stream)
     is_dated_stream = graph.time_kind == "date" and late_share is not None
-    if is_dated_stream and _has_open_previous_date(parts, quantiles):
+    if is_dated_stream and _has_open_previous_date(exports, quantiles, graph.snapshot_row_count):
         latest_slot = int(max(sample[-1] for sample in samples)) // SLOT_SECONDS
         end_slot = min(end_slot, latest_slot - SLOTS_PER_DAY)
     has_slots = graph.time_kind == "instant" and not is_rounded
     return Timeline(
         parts=graph.transfer_parts,
         block_maxima=maxima,
+        known_rows=known_rows,
+        exports=tuple(exports),
         quantiles=quantiles,
+        series=series,
         time_kind=graph.time_kind,
         has_slots=has_slots,
         start_time=min(sample[0] for sample in samples),
         end_slot=end_slot,
         late_share=late_share,
         elapsed_share=elapsed_share,
-        gaps=_find_gaps(parts, quantiles) if has_slots and late_share is not None else (),
+        gaps=_find_gaps(exports, quantiles) if has_slots and late_share is not None else (),
     )
+
+
+def _add_exports(
+    earlier: Sequence[TransferPart],
+    graph: Graph,
+    append: Append,
+    quantiles: dict[str, NDArray[np.float64]],
+) -> list[TransferPart]:
+    """Return `Timeline.exports` after `append`. That of a grown part is added to `quantiles`."""
+    names = {part.name for part in graph.transfer_parts}
+    added = [part for part in graph.transfer_parts if part.stop > max(part.start, append.start)]
+    if append.has_grown and added:
+        times = graph.get_column("timestamp")[append.start : graph.snapshot_row_count]
+        times = times if append.is_known is None else times[~append.is_known]
+        added = [TransferPart(added[-1].name, added[-1].digest + _GROWTH_SUFFIX, 0, len(times))]
+        quantiles[added[0].digest] = _sample_times(graph, times)
+    return [part for part in (*earlier, *added) if part.name in names][-RECENT_PART_COUNT:]
 
 
 def _get_unit_seconds(time_kind: TimeKind | None) -> int:
@@ -154,11 +188,15 @@ def _find_block_maxima(graph: Graph, known: dict[str, list[float]]) -> dict[str,
     return maxima
 
 
-def _sample_times(graph: Graph, part: TransferPart) -> NDArray[np.float64]:
-    """Return evenly spaced quantiles of the times in `part`, without outliers. May be empty."""
+def _read_times(graph: Graph, part: TransferPart) -> NDArray[np.float64]:
+    """Return at most about `BLOCK_ROW_COUNT` evenly spaced timestamps of `part`."""
     stride = (part.stop - part.start) // BLOCK_ROW_COUNT + 1
-    times = np.concatenate([block[::stride].copy() for block in _iter_timestamps(graph, part)])
-    times *= _get_unit_seconds(graph.time_kind)
+    return np.concatenate([block[::stride].copy() for block in _iter_timestamps(graph, part)])
+
+
+def _sample_times(graph: Graph, timestamps: NDArray[np.float64]) -> NDArray[np.float64]:
+    """Return evenly spaced quantiles of `timestamps` in seconds, without outliers. May be empty."""
+    times = timestamps * _get_unit_seconds(graph.time_kind)
     times = np.sort(times[(times >= 0) & (times < MAX_TIME)])
     if has_time_of_day := graph.time_kind == "instant":
         times = times[times % DAY_SECONDS != 0]  # A value date can lie in the future.
@@ -189,15 +227,14 @@ def _remove_value_dates(times: NDArray[np.float64]) -> NDArray[np.float64]:
 
 
 def _has_open_previous_date(
-    parts: Sequence[TransferPart], quantiles: dict[str, NDArray[np.float64]]
+    parts: Sequence[TransferPart], quantiles: dict[str, NDArray[np.float64]], window_row_count: int
 ) -> bool:
-    """Return whether the latest date of a stream's `parts` has under `LATE_SECONDS` of rows, so
-    that rows of the date before it are not yet too late."""
-    recent = [part for part in parts[-RECENT_PART_COUNT:] if len(quantiles[part.digest])]
+    """Return whether the latest date of a stream's last `parts` has under `LATE_SECONDS` of rows,
+    so that rows of the date before it are not yet too late."""
+    recent = [part for part in parts if len(quantiles[part.digest])]
     dates = np.concatenate([*quantiles.values()])
     shares = [np.mean(quantiles[part.digest] == dates.max()) for part in recent]
     row_count = np.dot(shares, [part.stop - part.start for part in recent])
-    window_row_count = sum(part.stop - part.start for part in parts)
     is_few = row_count * np.ptp(dates) < LATE_SECONDS * window_row_count
     return bool(is_few and min(shares, default=1) < 1 and np.ptp(dates))
 
@@ -211,7 +248,7 @@ def _find_gaps(
     do not fill a gap.
     """
     extents = []
-    for part in parts[-RECENT_PART_COUNT:]:
+    for part in parts:
         if len(sample := quantiles[part.digest]):
             quartile = sample[len(sample) // 4]
             start = max(sample[0], quartile - (sample[-1] - quartile) / 3)
