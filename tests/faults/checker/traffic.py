@@ -33,6 +33,7 @@ class Interval(Schema):
     start_time: int | None = None
     end_time: int | None = None
     weight: float = 1
+    has_unknown_onset: bool = False
     scores: dict[Literal[*STATISTICS], Annotated[list[float], Meta(max_length=4)]] | None = None
 
 
