@@ -151,6 +151,24 @@ async def test_replicas_that_cannot_reach_each_other_pass_items_on(tmp_path, mon
             assert sorted(item.bank for item in await receive_items(client, len(NAMES))) == NAMES
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="a substitute passes no queue on to the host that returns",
+)
+async def test_item_at_a_substitute_is_delivered_after_the_host_has_returned(tmp_path, monkeypatch):
+    async with run_clients(tmp_path, monkeypatch) as (cluster, clients):
+        sender, recipient = NAMES[:2]
+        host = order_replicas(cluster.addresses, recipient)[0]
+        with monkeypatch.context() as patch:
+            for replica in cluster.replicas.values():
+                patch.setattr(replica.health, "is_healthy", lambda name: name != host.name)
+            await clients[sender].exchange_items([Item(recipient, b"first")])
+        await clients[sender].exchange_items([Item(recipient, b"second")])
+        items = await receive_items(clients[recipient], 1)
+    assert [item.content for item in items] == [b"first", b"second"]
+
+
 async def post_as_release_0_4(cluster, sender, *items):
     body = msgspec.msgpack.encode(MailboxRequest(items=[*items]))
     return (await cluster.request_replica(0, sender, "POST", MAILBOX_PATH, body)).status

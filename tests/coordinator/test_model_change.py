@@ -7,6 +7,7 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from fedspectra.cli.operator import describe_model_change
+from fedspectra.coordinator.api import operator as operator_api
 from fedspectra.coordinator.pipeline.amender import Amender
 from fedspectra.operator.verification import verify_replica
 from fedspectra.protocol.errors import InputError, UnavailableError
@@ -180,6 +181,29 @@ async def test_restore_keeps_a_later_rollback_to_another_model(tmp_path):
 
         assert await operator.get_model(102) == await operator.get_model(2)
         assert (await consortium.run_round(102)).policy.model == MODEL
+
+
+@pytest.mark.parametrize("evidence", ["manifests", "audit_log"])
+async def test_restore_does_not_apply_a_withdrawn_rollback(tmp_path, monkeypatch, evidence):
+    async with run_consortium(tmp_path) as consortium:
+        cluster, operator = consortium.cluster, consortium.operator
+        policy = (await consortium.switch_model(SMALLER)).policy
+        await back_up(cluster)
+        await consortium.submit("a", 3, SMALLER)
+        await operator.roll_back(2)
+        if evidence == "manifests":  # Release 0.4 does not name the withdrawal.
+            monkeypatch.setattr(operator_api, "WITHDRAWN_ROLLBACK_DETAIL", "")
+            await operator.roll_back(0)
+        await operator.set_policy(policy)
+        header = await cluster.replicas[0].read_header(4)
+        await stop_cluster(cluster)
+        if evidence == "audit_log":
+            (cluster.get_data_directory(0) / "blobs" / header.manifest_digest).unlink()
+
+        result = await restore_cluster(cluster, 100, "backup", discard_later_data=True)
+
+        assert "rollback" not in result.detail
+        assert cluster.replicas[0].chain.latest.policy == policy
 
 
 async def test_restore_applies_a_pending_rollback_without_another_round(tmp_path):

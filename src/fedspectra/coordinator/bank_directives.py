@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import threading
 import time
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
@@ -28,6 +29,8 @@ _KEY_PREFIX = "/fedspectra/directives/"
 _CHANGE_KEY = "/fedspectra/directives-change"
 """Has the latest record of any bank, so that a check for changes reads one key."""
 _LOSS_PREFIX = "directives-"
+_MAX_PROPOSAL_COUNT = 64
+"""Per bank. It exceeds the requests that a bank may have in progress at five replicas."""
 
 
 async def read_directives_records(
@@ -92,6 +95,9 @@ class DirectiveStore:
         self._checked_digests: dict[ClientId, Digest] = {}
         """The files that `recover_file` has verified, fetched or found lost."""
         self._refresh_lock = asyncio.Lock()
+        self._proposals: dict[ClientId, dict[Digest, int]] = {}
+        """For the latest files, oldest first: the `change_count` that their write would record."""
+        self._write_locks: dict[ClientId, threading.Lock] = {}
 
     async def read_records(self) -> dict[ClientId, DirectivesRecord]:
         """Return the records that the local member has applied. Do not change the result."""
@@ -107,11 +113,22 @@ class DirectiveStore:
         items = (await self._gateway.read_range(_KEY_PREFIX + bank)).items
         return _decode_record(items[0]) if items else None
 
-    def write_file(self, bank: ClientId, digest: Digest, parts: Sequence[Buffer]) -> None:
-        """Store one file durably on this replica. This blocks."""
-        record = self._records.get(bank)
-        path = locate_directives(self._directory, bank, digest)
-        write_directives(path, parts, record.digest if record else None)
+    def write_file(
+        self, bank: ClientId, digest: Digest, parts: Sequence[Buffer], change_count: int = 0
+    ) -> None:
+        """Store one file durably on this replica. This blocks.
+
+        A write that would record `change_count` proves that one with the preceding count has
+        succeeded, and that all with lower counts have ended. Only their files may be deleted.
+        """
+        with self._write_locks.setdefault(bank, threading.Lock()):
+            counts = self._proposals.setdefault(bank, {})
+            counts[digest] = max(counts.pop(digest, 0), change_count)
+            min_count = max(counts.values()) - 1
+            proposals = [each for each in counts.items() if each[1] >= max(min_count, 1)]
+            self._proposals[bank] = counts = dict(proposals[-_MAX_PROPOSAL_COUNT:])
+            needed = [*counts, record.digest] if (record := self._records.get(bank)) else counts
+            write_directives(locate_directives(self._directory, bank, digest), parts, needed)
 
     async def store_directives(
         self, bank: ClientId, content: bytes, stored_at: int | None = None
@@ -121,10 +138,6 @@ class DirectiveStore:
         With `stored_at`, this repeats an earlier write, which replaces no later one.
         """
         basis, digest = self._metadata.view, compute_digest(content)
-        await asyncio.gather(
-            asyncio.to_thread(self.write_file, bank, digest, [content]),
-            self._store.peers.send_files({_get_peer_path(bank, digest): [content]}, False),
-        )
         result = await self._gateway.read_range(key := _KEY_PREFIX + bank)
         value = result.items[0].value if result.items else None
         previous = _decode_record(result.items[0]) if value else DirectivesRecord(digest)
@@ -133,6 +146,11 @@ class DirectiveStore:
         elif stored_at <= previous.stored_at:
             return
         record = DirectivesRecord(digest, stored_at, previous.change_count + 1)
+        path = f"{_get_peer_path(bank, digest)}?change_count={record.change_count}"
+        await asyncio.gather(
+            asyncio.to_thread(self.write_file, bank, digest, [content], record.change_count),
+            self._store.peers.send_files({path: [content]}, False),
+        )
         write = create_record_write(bank, record)
         condition = create_unchanged_condition(key, value, result.revision)
         await self._metadata.record_files(

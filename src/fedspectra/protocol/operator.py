@@ -43,6 +43,8 @@ OPERATION_ID_PATTERN = "^[0-9a-f]{32}$"
 OperationId = Annotated[str, msgspec.Meta(pattern=OPERATION_ID_PATTERN)]
 """Chosen by the caller, so that a repeated request is recorded once."""
 UNKNOWN_TIME = 0.0
+WITHDRAWN_ROLLBACK_DETAIL = "withdrew the pending rollback"
+"""The beginning of the detail of a `set-policy` that has done so."""
 
 
 class AuditRecord(Message, frozen=True, kw_only=True):

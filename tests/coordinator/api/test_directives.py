@@ -1,5 +1,6 @@
 """A bank's directives are files on every replica, and etcd has only their digest."""
 
+import asyncio
 import shutil
 
 import pytest
@@ -16,6 +17,7 @@ from fedspectra.coordinator.storage.directives import KEPT_FILE_COUNT
 from fedspectra.coordinator.storage.disk import DiskStore
 from fedspectra.protocol.bank_records import DIRECTIVES_PATH, MAX_DIRECTIVES_BYTES
 from fedspectra.protocol.base import compute_digest
+from fedspectra.protocol.errors import UnavailableError
 from tests.support.coordinator.cluster import run_cluster
 from tests.support.coordinator.etcd.root_header import commit_database
 from tests.support.coordinator.restore.steps import (
@@ -24,6 +26,7 @@ from tests.support.coordinator.restore.steps import (
     stop_cluster,
     synchronize_disks,
 )
+from tests.support.polling import wait_until
 
 
 async def read_directives(cluster, index, bank="a"):
@@ -85,6 +88,34 @@ async def test_unconfirmed_writes_do_not_delete_the_confirmed_directives(tmp_pat
             )
             assert response.status == 503
         assert await read_directives(cluster, 0) == b"confirmed"
+
+
+async def test_concurrent_writes_do_not_delete_the_file_of_the_confirmed_one(tmp_path, monkeypatch):
+    async with run_cluster(tmp_path, {"a": 1}, 3) as cluster:
+        await cluster.request("a", "POST", DIRECTIVES_PATH, b"earlier")
+        metadata, releases, writes = cluster.replicas[0].metadata, [], []
+        record_files = metadata.record_files
+
+        async def record_when_released(*arguments):
+            releases.append(event := asyncio.Event())
+            await event.wait()
+            await record_files(*arguments)
+
+        monkeypatch.setattr(metadata, "record_files", record_when_released)
+        for number in range(2 * KEPT_FILE_COUNT):
+            store = cluster.replicas[0].directives.store_directives("a", b"%d" % number)
+            writes.append(asyncio.create_task(store))
+            await wait_until(lambda: len(releases) == len(writes))
+        releases[0].set()
+        await writes[0]
+        for release, write in zip(releases[1:], writes[1:], strict=True):
+            release.set()
+            with pytest.raises(UnavailableError):
+                await write
+
+        path = f"directives/a/{compute_digest(b'0')}"
+        assert sum((cluster.get_data_directory(i) / path).exists() for i in range(3)) >= 2
+        assert await read_directives(cluster, 2) == b"0"
 
 
 @pytest.mark.parametrize("has_backup", [False, True])

@@ -4,6 +4,7 @@ from functools import partial
 
 from fedspectra.coordinator.api.context import ApiContext, RouteTable
 from fedspectra.coordinator.api.peers import access_disk, create_file_response, receive_file
+from fedspectra.coordinator.api.versions import get_number
 from fedspectra.coordinator.bank_directives import PEER_DIRECTIVES_PREFIX, format_loss_name
 from fedspectra.coordinator.certificates import find_latest_certificate
 from fedspectra.coordinator.http.messages import Request, Response
@@ -74,7 +75,8 @@ async def get_directives_file(context: ApiContext, request: Request) -> Response
 
 @ROUTES.add_route("PUT", _PEER_PATH, "replica")
 async def put_directives_file(context: ApiContext, request: Request) -> Response:
-    write_file = partial(context.replica.directives.write_file, request.path_parameters["bank"])
+    bank, count = request.path_parameters["bank"], get_number(request, "change_count")
+    write_file = partial(context.replica.directives.write_file, bank, change_count=count)
     return await receive_file(context, request, write_file, MAX_DIRECTIVES_BYTES)
 
 

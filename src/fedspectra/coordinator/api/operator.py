@@ -34,6 +34,7 @@ from fedspectra.protocol.limits import MAX_MODEL_BYTES
 from fedspectra.protocol.operator import (
     BACKUP_FORMAT_VERSION,
     BACKUP_PATH,
+    WITHDRAWN_ROLLBACK_DETAIL,
     AuditAction,
     AuditRecord,
     Backup,
@@ -141,7 +142,9 @@ async def put_policy(context: ApiContext, request: Request) -> Response:
         and pending.model != policy.model
     ):
         is_rollback = pending.rollback_version is not None
-        changes.insert(0, f"withdrew the {'pending rollback' if is_rollback else 'proposed model'}")
+        changes.insert(
+            0, WITHDRAWN_ROLLBACK_DETAIL if is_rollback else "withdrew the proposed model"
+        )
     detail = textwrap.shorten(", ".join(changes), _MAX_DETAIL_LENGTH)
     create_record = partial(create_audit_record, request, "set-policy", detail=detail)
     version = await publish_amendment(

@@ -6,7 +6,7 @@ import re
 from collections import ChainMap, Counter
 from collections.abc import Mapping, Sequence
 from functools import reduce
-from itertools import permutations
+from itertools import permutations, takewhile
 from typing import NamedTuple
 
 from msgspec import UNSET
@@ -20,7 +20,12 @@ from fedspectra.coordinator.revocations import apply_revocations, select_missing
 from fedspectra.coordinator.storage.checkpoint import Amendment, Checkpoint
 from fedspectra.protocol.base import ClientId
 from fedspectra.protocol.manifest import Manifest
-from fedspectra.protocol.operator import AuditRecord, OperatorState, RestorePoint
+from fedspectra.protocol.operator import (
+    WITHDRAWN_ROLLBACK_DETAIL,
+    AuditRecord,
+    OperatorState,
+    RestorePoint,
+)
 from fedspectra.protocol.policy import Policy
 from fedspectra.protocol.wire import decode_message
 
@@ -190,7 +195,8 @@ def find_amendments(
         and parse_audit_version(record.subject) > restored.version
     ]
     amendments, kept_changes, lost_changes, policy_change = [], [], [], None
-    if (source_version := _find_rollback_source(later_records, restored.version)) is not None:
+    records = _remove_withdrawn_rollbacks(files, local_points, later_records)
+    if (source_version := _find_rollback_source(records, restored.version)) is not None:
         description = f"the rollback to version {source_version}"
         if rollback := _find_rollback(files, restored, source_version):
             amendments.append(rollback)
@@ -265,6 +271,49 @@ def _find_policy(
         header = files.read_header(point.header_digest) if point.version >= first_version else None
         if header and (content := files.read_blob(header.manifest_digest)):
             return decode_message(content, Manifest).policy
+    return None
+
+
+def _remove_withdrawn_rollbacks(
+    files: StoredFiles, points: Sequence[RestorePoint], records: Sequence[AuditRecord]
+) -> list[AuditRecord]:
+    """Return `records` without the rollbacks to another `[model]` that ended before their switch.
+
+    The manifests decide, since release 0.4 did not audit a withdrawal. Without them, the log does.
+    """
+    kept_records, has_later_withdrawal = [], False
+    for record in reversed(records):
+        if record.action == "rollback":
+            version = parse_audit_version(record.subject)
+            results = (_is_withdrawn(files, point, version) for point in points)
+            is_withdrawn = next(
+                (each for each in results if each is not None), has_later_withdrawal
+            )
+            has_later_withdrawal = False
+            if is_withdrawn:
+                continue
+        has_later_withdrawal |= record.detail.startswith(WITHDRAWN_ROLLBACK_DETAIL)
+        kept_records.append(record)
+    return kept_records[::-1]
+
+
+def _is_withdrawn(files: StoredFiles, point: RestorePoint, version: int) -> bool | None:
+    """Return whether the history of `point` drops the rollback that `version` proposes.
+
+    None means that this history lacks `version`, or a manifest that decides.
+    """
+    chain = (header for _, header in files.iterate_headers(point.header_digest))
+    headers = [*takewhile(lambda header: header.version >= version, chain)]
+    if not headers or headers[-1].version != version:
+        return None
+    model = None
+    for header in reversed(headers):
+        if not (content := files.read_blob(header.manifest_digest)):
+            return None
+        policy = decode_message(content, Manifest).policy
+        if not (policy.proposal and policy.proposal.version == version):
+            return model is not None and policy.model != model
+        model = policy.proposal.model
     return None
 
 

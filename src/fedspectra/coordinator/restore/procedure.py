@@ -110,7 +110,7 @@ async def restore_replica(
         for bank, record in (plan.state.directives or {}).items():
             if (content := files.read_directives(bank, record.digest)) is not None:
                 path = locate_directives(config.data_directory, bank, record.digest)
-                write_directives(path, [content], None)
+                write_directives(path, [content])
             else:
                 disk.record_loss(format_loss_name(record.digest))
         config.configuration.write_file()
