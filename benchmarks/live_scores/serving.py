@@ -91,7 +91,7 @@ class _PaymentLoad:
         self._graphs = ScoredGraphs(self._config.state_directory)
 
     def wait_until_idle(self) -> float:
-        """Return the seconds until the server has loaded its state and encoded its messages."""
+        """Return the seconds until the server has loaded its state."""
         started_at = time.monotonic()
         while self._server.cpu_percent(1) > _IDLE_CPU_PERCENT or not any(
             each.laddr for each in self._server.net_connections("unix")

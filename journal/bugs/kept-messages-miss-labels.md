@@ -11,4 +11,4 @@ A request encodes a missing message itself.
 
 **Cost.** See [kept-messages.md](../kept-messages.md#changes-two-hops-away).
 
-**Test.** `tests/client/scoring/test_serving_messages.py`: `test_scores_two_hops_from_a_changed_account_are_exact_at_once`.
+`serve` has since [stopped keeping messages](kept-messages-miss-their-bound.md), and that entry's test covers this too.

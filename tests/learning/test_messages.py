@@ -51,7 +51,7 @@ def test_table_ends_before_its_revision_overflows(predictors):
 
     assert table.advance_graph(predictors[0], no_nodes)
     table.predict_probabilities(ROWS[:1])
-    assert table.get_kept_messages().revisions.max() == 0xFFFF
+    assert table.get_revisions().max() == 0xFFFF
     assert not table.advance_graph(predictors[0], no_nodes)
 
 

@@ -87,15 +87,6 @@ def find_changed_nodes(graph: Graph, earlier: Graph) -> UInt32Array:
     return nodes[nodes < graph.node_count]
 
 
-def find_changed_account_nodes(graph: Graph, earlier: Graph) -> UInt32Array:
-    """Return those of `find_changed_nodes` whose account is new, gone, or has other values.
-
-    The graphs must have the same node indices.
-    """
-    changed = _list_changed_account_nodes(graph, earlier, partial(_convert_nodes, graph, True))
-    return list_distinct_nodes(changed, graph.node_count)
-
-
 def _convert_nodes(
     graph: Graph, has_same_indices: bool, nodes: UInt32Array, source: Graph
 ) -> UInt32Array:

@@ -74,7 +74,7 @@ class AscendingPass:
     def fill_scores(self, is_interrupted: Callable[[], bool]) -> None:
         """Take the next step toward `has_scores`, which needs `has_messages`."""
         table, graph = self.table, self.table.predictor.builder.graph
-        revisions = table.get_kept_messages().revisions
+        revisions = table.get_revisions()
         if self._completed_revision == 0:
             shape = len(revisions), table.predictor.builder.shape.class_count
             self._logits = np.zeros(shape, np.float32)

@@ -39,16 +39,6 @@ _OPTIONAL_MEMORY_FACTOR = 2
 Revisions = NDArray[np.uint16]
 
 
-class KeptMessages(NamedTuple):
-    """Each node's message record, which is valid unless its revision is 0. Both may be empty."""
-
-    records: UInt32Array
-    revisions: Revisions
-
-
-NO_MESSAGES = KeptMessages(np.empty((0, 0), np.uint32), np.empty(0, np.uint16))
-
-
 class Targets(NamedTuple):
     """Encoded nodes that await their partners' messages."""
 
@@ -114,7 +104,8 @@ class MessageTable:
     def make_room_for_successor(self) -> None:
         """Free the partner records if another table needs their memory. That slows encoding."""
         if not self.has_room_for_cache(0):
-            self.free_partner_records()
+            self._partner_records = self._partner_records[:0].copy()
+            self._builder = self.predictor.builder
 
     def _has_room(self, optional_bytes: int) -> bool:
         graph = self._builder.graph
@@ -123,13 +114,9 @@ class MessageTable:
             required_bytes + _OPTIONAL_MEMORY_FACTOR * optional_bytes
         )
 
-    def free_partner_records(self) -> None:
-        self._partner_records = self._partner_records[:0].copy()
-        self._builder = self.predictor.builder
-
-    def get_kept_messages(self) -> KeptMessages:
-        """Return views of the table, which later calls update."""
-        return KeptMessages(self._messages, self._revisions)
+    def get_revisions(self) -> Revisions:
+        """Return a view of each node's revision, which later calls update."""
+        return self._revisions
 
     def encode_messages(self, nodes: UInt32Array, min_revision: int = 1) -> None:
         """Store the messages of those `nodes` that have none of `min_revision` or later."""
@@ -154,12 +141,6 @@ class MessageTable:
             self._revisions[changed_nodes] = 0
             self._describe_nodes(changed_nodes)
         return True
-
-    def discard_messages(self, nodes: UInt32Array) -> UInt32Array:
-        """Discard the messages of `nodes`, and return those of them that had one."""
-        nodes = nodes[self._revisions[nodes] > 0] if self.keeps_messages else nodes[:0]
-        self._revisions[nodes] = 0
-        return nodes
 
     def fill_partner_records(self, is_interrupted: Callable[[], bool]) -> None:
         """Describe the next nodes as partners. After the last step, encoding is faster."""

@@ -12,7 +12,6 @@ from numpy.typing import NDArray
 
 from fedspectra.arrays import Float32Array, Float64Array, Int64Array, UInt32Array, UInt64Array
 from fedspectra.kernels.compilation import compile_kernel
-from fedspectra.kernels.memory import prefetch
 from fedspectra.learning.fused import (
     MESSAGE_SIZE,
     STATE_WORD_COUNT,
@@ -33,7 +32,6 @@ from fedspectra.learning.inputs.sampling import (
     merge_partners,
     sample_nodes,
 )
-from fedspectra.learning.messages import NO_MESSAGES, KeptMessages
 from fedspectra.learning.states import compress_states, read_states
 
 
@@ -49,13 +47,10 @@ class Payments(NamedTuple):
 
 
 class PaymentPredictor:
-    """Applies `predictor` to its graph with one more transfer. Threads may share it.
+    """Applies `predictor` to its graph with one more transfer. Threads may share it."""
 
-    A partner that has one of the `messages`, and is no endpoint of that transfer, is not encoded.
-    """
-
-    def __init__(self, predictor: Predictor, messages: KeptMessages = NO_MESSAGES) -> None:
-        self.predictor, self.messages = predictor, messages
+    def __init__(self, predictor: Predictor) -> None:
+        self.predictor = predictor
         self.weights = create_weights(predictor.network)
         """None selects PyTorch, which a custom network needs."""
 
@@ -71,7 +66,7 @@ class PaymentPredictor:
         if self.weights is None:
             logits = _apply_network(self.predictor, payments, payment_indices, rows)
         else:
-            tables = builder.tables, builder.sampler.tables, self.weights, self.messages
+            tables = builder.tables, builder.sampler.tables, self.weights
             nodes = builder.graph.account_nodes[rows]
             logits = compute_payment_logits(*tables, payments, payment_indices, nodes)
         return self.predictor.convert_logits(logits, rows)
@@ -82,7 +77,6 @@ def compute_payment_logits(
     tables: NodeTables,
     transfers: TransferTables,
     weights: Weights,
-    kept: KeptMessages,
     payments: Payments,
     payment_indices: Int64Array,
     nodes: UInt32Array,
@@ -93,8 +87,7 @@ def compute_payment_logits(
     for row, index in enumerate(payment_indices):
         sample, sources = _sample_hop(transfers, payments, index, nodes[row : row + 1])
         messages = np.empty((len(sources), word_count + -word_count % 16), np.uint32)
-        missing = _copy_kept_messages(kept, sources, payments.nodes[index], messages)
-        outer, members = _sample_hop(transfers, payments, index, sources[missing])
+        outer, members = _sample_hop(transfers, payments, index, sources)
         rows, keys, degrees = _describe_nodes(
             tables, payments, np.full(len(members), index), members
         )
@@ -109,33 +102,11 @@ def compute_payment_logits(
             tables.amount_level,
             tables.partner_records[:0],
         )
-        indices = np.arange(len(missing)).astype(np.uint32)
-        states = np.empty((len(missing), STATE_WORD_COUNT), np.uint32)
-        encode_nodes(local, weights, indices, outer, messages, missing, states)
+        indices = np.arange(len(sources)).astype(np.uint32)
+        states = np.empty((len(sources), STATE_WORD_COUNT), np.uint32)
+        encode_nodes(local, weights, indices, outer, messages, indices, states)
         score_nodes(local, weights, indices[:1], sample, messages, states, logits[row : row + 1])
     return logits
-
-
-@compile_kernel
-def _copy_kept_messages(
-    kept: KeptMessages, nodes: UInt32Array, endpoints: UInt32Array, messages: UInt32Array
-) -> UInt32Array:
-    """Fill the `messages` of `nodes`, and return the indices of those that must be encoded.
-
-    These are the first node, the `endpoints`, and any that `kept` lacks.
-    """
-    missing, count = np.empty(len(nodes), np.uint32), 0
-    for node in nodes[: len(kept.revisions)]:
-        prefetch(kept.revisions, node)
-        prefetch(kept.records, node)
-    for index, node in enumerate(nodes):
-        is_own = index == 0 or node == endpoints[0] or node == endpoints[1]
-        if is_own or node >= len(kept.revisions) or kept.revisions[node] == 0:
-            missing[count], count = index, count + 1
-        else:
-            for word in range(messages.shape[1]):
-                messages[index, word] = kept.records[node, word]
-    return missing[:count]
 
 
 @compile_kernel

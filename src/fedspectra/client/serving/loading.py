@@ -7,7 +7,6 @@ from typing import NoReturn
 
 from fedspectra.client.config import ClientConfig
 from fedspectra.client.serving.channels import Channels
-from fedspectra.client.serving.keeper import MessageKeeper
 from fedspectra.client.serving.metrics import SharedMetrics
 from fedspectra.client.serving.pool import ScoringPool
 from fedspectra.client.serving.state import StateFollower
@@ -25,7 +24,7 @@ class StateLoader:
     def __init__(self, config: ClientConfig, channels: Channels, metrics: SharedMetrics) -> None:
         self.follower = StateFollower(config.state_directory, config.source)
         self.has_state = asyncio.Event()
-        self._keeper, self._pool = MessageKeeper(), ScoringPool(channels, get_thread_count())
+        self._pool = ScoringPool(channels, get_thread_count())
         self._metrics, self._problem = metrics, ""
 
     async def follow_state(self) -> NoReturn:
@@ -44,7 +43,7 @@ class StateLoader:
     def _load_state(self) -> float:
         """Take one step, and return the seconds until the next."""
         try:
-            self._pool.use_state(self._keeper.add_messages(self.follower.refresh_state()))
+            self._pool.use_state(self.follower.refresh_state())
         except Exception as error:  # A custom network can raise any type.
             self._metrics.record_failure("loading")
             if (problem := str(error) or repr(error)) != self._problem:
@@ -58,4 +57,4 @@ class StateLoader:
             )
             return _RETRY_DELAY
         self._problem = ""
-        return 0.0 if self._keeper.has_pending_nodes else _POLL_INTERVAL
+        return _POLL_INTERVAL

@@ -33,7 +33,6 @@ from fedspectra.kernels.descriptors import read_array, write_array
 from fedspectra.learning.fused import Weights
 from fedspectra.learning.inputs.node_inputs import NodeTables
 from fedspectra.learning.inputs.sampling import NO_NODE, TransferTables
-from fedspectra.learning.messages import KeptMessages
 from fedspectra.learning.payments import PaymentPredictor, Payments, compute_payment_logits
 
 logger = logging.getLogger(__name__)
@@ -140,7 +139,7 @@ def _run_kernel(predictor: PaymentPredictor, pipes: _Pipes) -> None:
     """Score one task at a time, until a stop task or a failed read."""
     assert predictor.weights is not None
     builder, task = predictor.predictor.builder, np.zeros((1, _TASK_WORD_COUNT), np.uint32)
-    tables = builder.tables, builder.sampler.tables, predictor.weights, predictor.messages
+    tables = builder.tables, builder.sampler.tables, predictor.weights
     lookup, bias = builder.graph.get_node_lookup(), predictor.predictor.bias
     while True:
         try:
@@ -210,7 +209,6 @@ def _score_tasks(
     tables: NodeTables,
     transfers: TransferTables,
     weights: Weights,
-    kept: KeptMessages,
     lookup: NodeLookup,
     bias: Float32Array,
     pipes: _Pipes,
@@ -224,7 +222,7 @@ def _score_tasks(
             scores[0, side], nodes = NO_ACCOUNT, accounts[0, side : side + 1]
             if nodes[0] != NO_NODE:
                 logits = compute_payment_logits(
-                    tables, transfers, weights, kept, payments, indices, nodes
+                    tables, transfers, weights, payments, indices, nodes
                 )
                 scores[0, side] = _convert_logits(logits[0], bias)
         _write_results(pipes, task, scores)

@@ -32,8 +32,6 @@ class ServingState:
     scorer: AccountScorer
     predictor: PaymentPredictor
     window: Window | None
-    erasure_token: bytes
-    """It is another after each erasure."""
     delivered_at: float | None = None
     """The Unix time of the newest transfer file, if it is known."""
     selection_problem: str | None = None
@@ -107,12 +105,11 @@ class StateFollower:
         graph, examples = current.graph, current.derived.examples
         selection.check_graph(graph)
         model_version = selection.model_version
-        erasure_token, _ = self._epochs.read_revision()
         epoch = self._epochs.get_epoch(graph, examples, model_version)
         earlier = self.current.scorer if self.current else None
         scorer = AccountScorer(graph, model_version, examples, self._directory, epoch, earlier)
         state = ServingState(
-            graph, scorer, PaymentPredictor(scorer.predictor), estimate_window(graph), erasure_token
+            graph, scorer, PaymentPredictor(scorer.predictor), estimate_window(graph)
         )
         state = replace(state, selection_problem=selection.problem)
         if self.current is None:  # Loads the kernels of the commands.
