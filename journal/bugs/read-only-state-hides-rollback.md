@@ -11,8 +11,12 @@ remember a lock that they have seen. The client writes the name with its pending
 
 Making `serve` unready on any read-only directory was rejected, because `serve` may have a read-only mount of a healthy state.
 
-**Not covered.** A `serve` that starts while the directory is read-only and no client runs, or a network file system without such locks.
+A lock ends with its process, so a `serve` that started after the client had stopped did not learn of the rollback. On a real read-only mount it answers 503 anyway, because it cannot open the graph store's lock file,
+but it would begin to score once the mount is writable again. So it asks the replicas for the latest rollback.
+A copy of the marker in a temporary directory was rejected: neither a container nor the systemd units share one, and a reboot clears it.
 
-**Cost.** Three system calls per read of the marker.
+**Not covered.** A `serve` that starts after the remount, or that no replica answers, has the stored version, as beside any stopped client. A network file system may lack such locks.
 
-**Test.** `tests/client/scoring/test_gate.py`.
+**Cost.** Three system calls per read of the marker. A start on a read-only state takes up to 10 s longer.
+
+**Test.** `tests/client/scoring/test_gate.py`, `test_serving_read_only.py`.

@@ -10,12 +10,16 @@ from fedspectra.client.known_header import read_version_time
 from fedspectra.client.loose_keys import LooseKeyResolver
 from fedspectra.graph.version import Graph
 from fedspectra.learning.examples import Examples, ExampleSettings
+from fedspectra.learning.window import DAY_SECONDS
 from fedspectra.protocol.evidence import STREAM_SOURCE
 from fedspectra.protocol.update import ModelVersion
 from fedspectra.reconciliation.timeline import Timeline, build_timeline
 from fedspectra.signature.feed.schedule import NO_OBSERVATION
 from fedspectra.signature.stream.report import StreamReport
 from fedspectra.signature.stream.store import StreamStore
+
+_MAX_EXPIRY_DELAY = 3600
+"""Seconds for which expired examples wait for the next snapshot, which deletes them anyway."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -92,6 +96,15 @@ class DerivedStores:
     def is_recording_due(self) -> bool:
         """Return whether time has passed after which the last snapshot gives further scores."""
         return self._feed is not None and self._stream.has_settled_export(self._feed.clock())
+
+    def has_expired_examples(self, examples: Examples | None) -> bool:
+        """Return whether `record_examples` is overdue to delete any of the stored `examples`."""
+        if not (examples and examples.count_examples()):
+            return False
+        now = self._examples.clock.read_time(examples, read_version_time(self._state_directory))
+        retention_days = (self._example_settings or ExampleSettings()).retention_days
+        oldest = min(each.examples["captured_at"].min(initial=now) for each in examples.segments)
+        return bool(now - oldest > retention_days * DAY_SECONDS + _MAX_EXPIRY_DELAY)
 
     def load_snapshot(self, snapshot: Graph) -> DerivedData:
         """Return what was recorded for `snapshot`, or empty values, without writing.

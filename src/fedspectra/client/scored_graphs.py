@@ -198,8 +198,10 @@ class ScoredGraphs:
             self._inherited_window = 0
 
     def _ingest_files(self, source: BankSource, model_version: ModelVersion) -> None:
-        if self.current and not self._is_current_recorded and not self.current.graph.is_outdated:
-            self._record_current(self.current, model_version)
+        if (current := self.current) and self.is_stored and not current.graph.is_outdated:
+            has_expired = self._derived_stores.has_expired_examples(current.derived.examples)
+            if has_expired or not self._is_current_recorded:
+                self._record_current(current, model_version)
         self._is_current_recorded = True
         # A snapshot that a crash left unscored goes first, or its new rows would never be scored.
         stored = self.store.get_latest()

@@ -152,3 +152,13 @@ def test_erasure_covers_the_offsets_before_it_on_both_machines(
         each.ingest()
         assert sum(50 in row[:2] for row in each.read_spooled_rows()) == 4
         shutil.rmtree(each.state / "spool")
+
+
+def test_examples_expire_without_a_new_snapshot(bank, monkeypatch):
+    machine, read_monotonic = Machine(bank), time.monotonic
+    graphs = machine.ingest()
+    for day_count in (364, 366):
+        monkeypatch.setattr(time, "monotonic", lambda n=day_count: read_monotonic() + n * 86_400)
+        graphs.ingest_snapshot(machine.config.source, create_version())
+        for examples in (machine.load_examples(), graphs.current.derived.examples):
+            assert bool(examples.count_examples()) == (day_count < 365)

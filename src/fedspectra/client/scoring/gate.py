@@ -133,6 +133,13 @@ class VersionGate:
         """Let `model_version` pass, unless a later one has. It becomes the gate's reference."""
         self._record_acceptance(model_version, REFERENCES)
 
+    def note_rollback(self, version: int) -> None:
+        """Withdraw all versions before `version` in this instance, without writing."""
+        # A new gate has only the client's saved version, which a marker would hide.
+        stored = self._files.load_accepted() or load_model_version(self._state_directory)
+        if version > (stored.version if stored else 0):
+            self._files.note_rollback(version)
+
     def pin_version(self, model_version: ModelVersion) -> None:
         """Select `model_version` until `unpin_version`. Later versions are compared with it."""
         with self._files.lock_files():

@@ -95,6 +95,11 @@ class GateFiles:
         self._unwritten_marker = max(markers, default=None)
         return max([*markers, *self._list_markers()], default=None)
 
+    def note_rollback(self, version: int) -> None:
+        """Make `read_marker` of this instance withdraw all versions before `version`."""
+        marker = Marker(version, version)
+        self._unwritten_marker = max(marker, self._unwritten_marker or marker)
+
     def read_pin(self) -> directives.Pin:
         """Return the recorded pin. If the directives have lost it, `PINNED` still has it."""
         with suppress(StorageError, OSError):

@@ -61,6 +61,11 @@ class StateFollower:
             self.current = self._read_latest_state()
             return self.current
 
+    def note_rollback(self, version: int) -> None:
+        """Refuse the versions before `version` from the next refresh on, unless one is pinned."""
+        with self._lock:
+            self._gate.note_rollback(version)
+
     def has_ingested(self, source: BankSource, state: ServingState) -> bool:
         """Return whether `state` has exactly the files that `source` has now."""
         graphs = self._graphs
