@@ -4,6 +4,7 @@ from msgspec import UNSET
 from msgspec.structs import astuple, replace
 
 from fedspectra.coordinator.storage.lineages import read_lineage
+from fedspectra.protocol.lineage import Lineage
 from tests.support.coordinator.model_changes import MODEL, SMALLER, WIDER, run_consortium
 from tests.support.coordinator.restore.steps import back_up, restore_cluster, stop_cluster
 
@@ -44,6 +45,21 @@ async def commit_history(consortium):
     await consortium.run_round(14, MODEL)
 
 
+async def check_derived_lineages(chain, monkeypatch):
+    """Compare the recorded lineages with the derived ones, for an upgrade at each version."""
+    headers = {version: await chain.read_header(version) for version in chain.versions}
+    for upgrade_version in [*headers, max(headers) + 1]:
+
+        async def read_header(version, upgrade_version=upgrade_version):
+            header = headers[version]
+            return header if version >= upgrade_version else replace(header, lineage=UNSET)
+
+        with monkeypatch.context() as patch:
+            patch.setattr(chain, "read_header", read_header)
+            lineages = [await read_lineage(chain, version) for version in headers]
+        assert lineages == [header.lineage for header in headers.values()]
+
+
 async def test_recorded_lineage_equals_that_derived_for_headers_of_release_0_4(
     tmp_path, monkeypatch
 ):
@@ -51,21 +67,11 @@ async def test_recorded_lineage_equals_that_derived_for_headers_of_release_0_4(
         await commit_history(consortium)
         chain = consortium.cluster.replicas[0].chain
         headers = [await chain.read_header(version) for version in chain.versions]
-        assert [astuple(header.lineage) for header in headers] == EXPECTED_LINEAGES
-
-        for upgrade_version in range(len(headers) + 1):
-
-            async def read_header(version, upgrade_version=upgrade_version):
-                header = headers[version]
-                return header if version >= upgrade_version else replace(header, lineage=UNSET)
-
-            with monkeypatch.context() as patch:
-                patch.setattr(chain, "read_header", read_header)
-                lineages = [await read_lineage(chain, version) for version in chain.versions]
-            assert [*map(astuple, lineages)] == EXPECTED_LINEAGES
+        assert [astuple(each.lineage) for each in headers] == [(*e, ()) for e in EXPECTED_LINEAGES]
+        await check_derived_lineages(chain, monkeypatch)
 
 
-async def test_restore_keeps_the_lineage_and_records_a_repeated_rollback(tmp_path):
+async def test_restore_records_its_skipped_numbers_and_a_repeated_rollback(tmp_path, monkeypatch):
     async with run_consortium(tmp_path) as consortium:
         cluster = consortium.cluster
         for base_version in range(3):
@@ -76,5 +82,14 @@ async def test_restore_keeps_the_lineage_and_records_a_repeated_rollback(tmp_pat
 
         await restore_cluster(cluster, 100, "backup", discard_later_data=True)
 
-        assert astuple((await cluster.wait_for_manifest(101)).lineage) == (0, 0, 3, 3)
-        assert astuple((await cluster.wait_for_manifest(102)).lineage) == (102, 0, 1, 1)
+        assert astuple((await cluster.wait_for_manifest(101)).lineage) == (0, 0, 3, 3, ((4, 101),))
+        assert astuple((await cluster.wait_for_manifest(102)).lineage) == (102, 0, 1, 1, ())
+        await check_derived_lineages(cluster.replicas[0].chain, monkeypatch)
+
+
+def test_bounded_ranges_cover_the_numbers_of_every_restore():
+    lineage = Lineage()
+    for version in range(10, 210, 10):
+        lineage = lineage.add_restore(version - 5, version)
+
+    assert lineage.skipped_ranges == ((6, 130), *((end - 4, end) for end in range(140, 210, 10)))

@@ -80,6 +80,7 @@ class VersionAverager:
             latest.model_version,
             averaged_parameters=average,
             rollback_version=lineage.rollback_version,
+            skipped_ranges=lineage.skipped_ranges,
             network_version=lineage.network_version,
             trained_round_count=lineage.trained_round_count,
             trained_with=trained_with,

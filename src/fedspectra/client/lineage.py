@@ -54,6 +54,7 @@ class LineageTracker:
             rollback_version=saved.rollback_version,
             network_version=saved.network_version,
             trained_round_count=saved.trained_round_count,
+            skipped_ranges=saved.skipped_ranges,
         )
 
     async def _derive_lineage(self, latest: VersionHeader, timeout: float | None) -> Lineage:
@@ -61,12 +62,15 @@ class LineageTracker:
         accepted = await asyncio.to_thread(load_model_version, directory, "accepted.bin")
         first_version = accepted.version if accepted else latest.version
         base, network_version, round_count, header = Lineage(), None, 0, latest
+        restores: list[tuple[int, int]] = []
         async with aclosing(self._iter_ancestors(latest, timeout)) as ancestors:
             async for parent in ancestors:
                 # A change of the policy is a rollback to the parent's model.
                 if header.origin == "rollback" and header.model_digest != parent.model_digest:
                     base = Lineage(rollback_version=header.version)
                     break
+                if header.origin == "restore":
+                    restores.append((parent.version, header.version))
                 if network_version is None:
                     round_count += header.origin == "training"
                     if await self._starts_network(header, parent, timeout):
@@ -78,6 +82,8 @@ class LineageTracker:
                 if is_counted and parent.version <= first_version:
                     break
                 header = parent
+        for parent_version, version in reversed(restores):
+            base = base.add_restore(parent_version, version)
         if network_version:
             return replace(base, network_version=network_version, trained_round_count=round_count)
         return replace(base, trained_round_count=base.trained_round_count + round_count)

@@ -101,7 +101,7 @@ async def _create_first_version(genesis: Genesis, store: ReplicatedStore) -> Pub
         model=await store.read_blob(parent.model_digest),
         detector_state=await store.read_blob(parent.detector_state_digest),
         optimizer_state=await store.read_blob(optimizer_digest) if optimizer_digest else None,
-        lineage=parent.lineage,
+        lineage=parent.lineage and parent.lineage.add_restore(parent.version, version),
         seal=seal,
     )
     return create_publication(content, Head(header=parent, header_digest=digest))

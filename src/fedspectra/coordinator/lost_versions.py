@@ -136,6 +136,7 @@ class LossHandler:
             self._config.kit_directory, [(parent.header.version, parent.header.committed_at)]
         )
         optimizer_digest = parent.header.optimizer_state_digest
+        lineage = await read_lineage(self._chain, parent.header.version)
         content = VersionContent(
             version=floor + 1,
             round=parent.header.round if basis.state.has_receipts else floor + 1,
@@ -144,7 +145,7 @@ class LossHandler:
             model=self._chain.latest.model,
             detector_state=await store.read_blob(parent.header.detector_state_digest),
             optimizer_state=await store.read_blob(optimizer_digest) if optimizer_digest else None,
-            lineage=await read_lineage(self._chain, parent.header.version),
+            lineage=lineage.add_restore(parent.header.version, floor + 1),
             seal=create_empty_seal(basis.state.enrollments),
         )
         publication = create_publication(content, parent)

@@ -131,7 +131,8 @@ def _can_continue(previous: Epoch, graph: Graph, model_version: ModelVersion) ->
     """Return whether ordinary training and ingest lead from `previous` to the other arguments."""
     shared = get_shared_parameters(model_version)
     return (
-        model_version.rollback_version <= previous.version < model_version.version
+        previous.version < model_version.version
+        and model_version.is_successor_of(previous.version)
         and previous.model == model_version.policy.model
         and compute_relative_distance(shared, previous.shared) < _UNRELATED_DISTANCE
         and previous.is_valid_for(graph)

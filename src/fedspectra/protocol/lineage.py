@@ -4,9 +4,15 @@ from msgspec.structs import replace
 
 from fedspectra.protocol.base import Message
 
+VersionRanges = tuple[tuple[int, int], ...]
+"""Ascending ranges of version numbers, each without its end."""
+
+_MAX_RANGE_COUNT = 8
+"""A header must stay below 4,096 bytes."""
+
 
 class Lineage(Message, frozen=True, kw_only=True):
-    """Where the parameters of a version come from. A new policy or a restore changes nothing."""
+    """Where the parameters of a version come from. A new policy changes nothing."""
 
     rollback_version: int = 0
     """The latest version that an operator's `rollback` has published, or 0."""
@@ -16,6 +22,9 @@ class Lineage(Message, frozen=True, kw_only=True):
     """The rounds that have trained the parameters since `network_version`."""
     trained_version: int = 0
     """The version of the last of those rounds, or `network_version` if there is none."""
+    skipped_ranges: VersionRanges = ()
+    """The numbers that the restores after `rollback_version` have skipped, which include every lost
+    or discarded version. Each range ends at the version that its restore has published."""
 
     def add_round(self, version: int) -> "Lineage":
         """Return the lineage of `version`, which a round has trained from this one."""
@@ -30,4 +39,16 @@ class Lineage(Message, frozen=True, kw_only=True):
 
     def republish_as(self, version: int) -> "Lineage":
         """Return the lineage of `version`, which is a rollback to this one."""
-        return replace(self, rollback_version=version)
+        return replace(self, rollback_version=version, skipped_ranges=())
+
+    def add_restore(self, parent_version: int, version: int) -> "Lineage":
+        """Return the lineage of `version`, which restores this one's `parent_version`.
+
+        Beyond `_MAX_RANGE_COUNT` ranges, the two oldest are merged.
+        """
+        if version == parent_version + 1:
+            return self
+        ranges = (*self.skipped_ranges, (parent_version + 1, version))
+        if len(ranges) > _MAX_RANGE_COUNT:
+            ranges = ((ranges[0][0], ranges[1][1]), *ranges[2:])
+        return replace(self, skipped_ranges=ranges)

@@ -3,6 +3,7 @@
 from dataclasses import dataclass, field
 
 from fedspectra.protocol.disagreement import Disagreement
+from fedspectra.protocol.lineage import VersionRanges
 from fedspectra.protocol.manifest import Contributor
 from fedspectra.protocol.model import TrainingSpec, ValidationMetrics
 from fedspectra.protocol.policy import Policy
@@ -25,7 +26,8 @@ class ModelVersion:
     averaged_parameters: Tensors = field(default_factory=dict)
     """The mean of `parameters` and those of the versions just before. Scores use it, if present."""
     rollback_version: int = 0
-    """This field and the next two are those of the version's `Lineage`."""
+    """This field and the next three are those of the version's `Lineage`."""
+    skipped_ranges: VersionRanges = ()
     network_version: int = 0
     trained_round_count: int | None = None
     """None if the lineage is unknown, as in a version that release 0.4 has saved."""
@@ -38,6 +40,15 @@ class ModelVersion:
     def adaptation_training(self) -> TrainingSpec:
         """The settings that adapt this version to a bank. So a rollback scores as its source."""
         return self.trained_with or self.policy.training
+
+    def find_skipping_restore(self, version: int) -> int:
+        """Return the version of the restore that has lost or discarded `version`, or else 0."""
+        return next((end for start, end in self.skipped_ranges if start <= version < end), 0)
+
+    def is_successor_of(self, version: int) -> bool:
+        """Return whether `version` is this one, or an earlier one that is not withdrawn."""
+        is_skipped = self.find_skipping_restore(version)
+        return self.rollback_version <= version <= self.version and not is_skipped
 
 
 @dataclass(frozen=True)

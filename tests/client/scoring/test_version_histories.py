@@ -80,6 +80,7 @@ class History:
         """A withdrawn reference holds back every version, like one whose features leak labels."""
         first_version = self.chain.lineages[candidate.version].rollback_version
         is_withdrawn = min(lowest_loss.version, most_alerts.version) < first_version
+        is_withdrawn |= not {lowest_loss.version, most_alerts.version} <= {*self.chain.downloads}
         is_held = is_withdrawn or candidate.version in self.faulty_versions
         return Verdict("it is faulty" if is_held else None)
 
@@ -117,6 +118,12 @@ class Processes:
         self.loader._load_state()
         return self._channels.read_status()
 
+    def list_scoring_versions(self):
+        """Return the versions of live scores, `predict` and `serve`."""
+        selections = self.run_client(), self.run_predict(self.fetch_version())
+        versions = [each.model_version.version for each in selections]
+        return [*versions, self.read_server_status().model_version]
+
     def compare_api_with_server(self):
         scores = score_accounts(self._graph, None, self.directory, [0, 1])["score"]
         served = self.loader.follower.current.scorer.score_rows(np.arange(2))["score"]
@@ -124,9 +131,17 @@ class Processes:
 
 
 @pytest.fixture
-def start_processes(bank):
+def start_processes(bank, monkeypatch):
     started = []
-    yield lambda history: started.append(Processes(bank, history)) or started[-1]
+
+    def start(history):
+        monkeypatch.setattr(gate, "_FIRST_REFERENCE_VERSION", UNTRAINED_ROUND_COUNT)
+        monkeypatch.setattr(gate, "assess_epochs", lambda graph, examples, epochs: [*epochs])
+        monkeypatch.setattr(gate, "judge_candidate", history.judge_candidate)
+        started.append(Processes(bank, history))
+        return started[-1]
+
+    yield start
     for each in started:
         each.loader._pool.stop_threads()
 
@@ -141,13 +156,10 @@ def flip_bit(path):
     ("seed", "first_lineage_version"), [(0, 0), (1, 0), (2, 40), (3, 40), (0, 10**6)]
 )
 def test_every_interface_scores_as_a_bank_that_was_never_offline_or_reports_why_not(
-    start_processes, monkeypatch, seed, first_lineage_version
+    start_processes, seed, first_lineage_version
 ):
     generator = np.random.default_rng([seed, first_lineage_version])
     history, pinned_version = History(first_lineage_version), None
-    monkeypatch.setattr(gate, "_FIRST_REFERENCE_VERSION", UNTRAINED_ROUND_COUNT)
-    monkeypatch.setattr(gate, "assess_epochs", lambda graph, examples, epochs: [*epochs])
-    monkeypatch.setattr(gate, "judge_candidate", history.judge_candidate)
     processes = start_processes(history)
     processes.run_client()
 
@@ -202,3 +214,83 @@ def test_every_interface_scores_as_a_bank_that_was_never_offline_or_reports_why_
             assert status.model_version == live
         if not is_disk_full:
             processes.compare_api_with_server()
+
+
+@pytest.fixture(params=[0, 10**6], ids=["recorded", "derived"])
+def history(request):
+    return History(request.param)
+
+
+def publish_versions(history, *kinds):
+    for kind in kinds:
+        history.publish_version(kind, None)
+    return history.chain.latest_version
+
+
+@pytest.mark.parametrize("missed_kind", [None, "round", "faulty_round"])
+def test_restore_withdraws_the_dropped_version_that_a_bank_scores_with(
+    start_processes, history, missed_kind
+):
+    chain, processes = history.chain, start_processes(history)
+    assert processes.list_scoring_versions() == [8] * 3
+    outdated = processes.fetch_version()
+    chain.restore_version(6)
+    expected = chain.latest_version
+    if missed_kind:  # The bank also misses a second restore, which drops nothing.
+        publish_versions(history, missed_kind)
+        chain.restore_version(chain.latest_version)
+        latest_version = publish_versions(history, missed_kind)
+        expected = latest_version if missed_kind == "round" else expected
+
+    assert processes.list_scoring_versions() == [expected] * 3
+    assert processes.run_predict(outdated).model_version.version == expected
+    processes.compare_api_with_server()
+    publish_versions(history, "round")
+    selection = processes.run_client()
+    assert (selection.hold_message is None) == (missed_kind != "faulty_round")
+    assert not selection.allows_version(8)
+
+
+@pytest.mark.parametrize("source_version", [9, 10])
+def test_restore_passes_no_held_back_version_if_the_accepted_one_remains(
+    start_processes, history, source_version
+):
+    processes = start_processes(history)
+    processes.run_client()
+    publish_versions(history, "faulty_round", "faulty_round")
+    processes.run_client()
+
+    history.chain.restore_version(source_version)
+    history.faulty_versions.add(history.chain.latest_version)
+
+    assert processes.list_scoring_versions() == [8] * 3
+
+
+def test_pin_outlasts_a_restore_but_its_end_accepts_no_dropped_version(start_processes, history):
+    processes = start_processes(history)
+    processes.run_client()
+    publish_versions(history, "round")
+    VersionGate(processes.directory).pin_version(processes.fetch_version())
+    history.chain.restore_version(8)
+
+    assert processes.list_scoring_versions() == [9] * 3
+    VersionGate(processes.directory).unpin_version()
+    assert processes.read_server_status().model_version == history.chain.latest_version
+    assert processes.list_scoring_versions() == [history.chain.latest_version] * 3
+
+
+@pytest.mark.parametrize("is_client_stopped", [False, True])
+def test_server_refuses_a_dropped_version_if_the_restored_one_cannot_be_stored(
+    start_processes, history, is_client_stopped
+):
+    processes = start_processes(history)
+    assert processes.list_scoring_versions() == [8] * 3
+    history.chain.restore_version(6)
+
+    if is_client_stopped:
+        processes.loader.follower.note_rollback(processes.fetch_version())
+    else:
+        with limit_file_size(FULL_DISK_FILE_SIZE):
+            processes.run_client()
+
+    assert not processes.read_server_status().can_score

@@ -50,6 +50,7 @@ class VersionChain:
             rollback_version=rollback.rollback_version,
             network_version=version,
             trained_version=version,
+            skipped_ranges=rollback.skipped_ranges,
         )
         policy = msgspec.structs.replace(self.latest.policy, model=model)
         self._append_version("model_change", policy, parameters, lineage)
@@ -58,9 +59,21 @@ class VersionChain:
         source = self.downloads[source_version].model_version
         policy = msgspec.structs.replace(self.latest.policy, model=source.policy.model)
         lineage = msgspec.structs.replace(
-            self.lineages[source_version], rollback_version=self.latest_version + 1
+            self.lineages[source_version],
+            rollback_version=self.latest_version + 1,
+            skipped_ranges=(),
         )
         self._append_version("rollback", policy, source.parameters, lineage)
+
+    def restore_version(self, source_version):
+        """Drop the versions after `source_version`, and publish that one above a floor."""
+        source, version = self.downloads[source_version].model_version, self.latest_version + 100
+        for each in [each for each in self.downloads if each > source_version]:
+            del self.downloads[each]
+        lineage, self.latest_version = self.lineages[source_version], source_version
+        ranges = (*lineage.skipped_ranges, (source_version + 1, version))
+        lineage = msgspec.structs.replace(lineage, skipped_ranges=ranges)
+        self._append_version("restore", source.policy, source.parameters, lineage, version)
 
     def fetch_version(self, state_directory, version=None, averager=None):
         """Return what a process of the bank in `state_directory` gets for `version`."""

@@ -1,12 +1,14 @@
 """Decides which model version scores the bank's accounts, for every process of the bank.
 
 `select_version` records what has passed, and `load_selection` derives the result from the records:
-the pin, the accepted version and the latest rollback.
+the pin, the accepted version and the latest rollback. A restore is a rollback for a bank that has
+selected one of the versions that it has lost or discarded.
 """
 
 import logging
 from collections.abc import Callable
 from contextlib import suppress
+from dataclasses import replace
 from itertools import compress
 from pathlib import Path
 from typing import NamedTuple
@@ -52,8 +54,7 @@ class Selection(NamedTuple):
     def allows_version(self, version: int) -> bool:
         """Return whether `version` may go on scoring until `model_version` is ready."""
         selected = self.model_version
-        first_version = selected.version if self.is_pinned else selected.rollback_version
-        return first_version <= version <= selected.version
+        return version == selected.version if self.is_pinned else selected.is_successor_of(version)
 
     def is_followed_by(self, version: int) -> bool:
         """Return whether `version` is the selected one."""
@@ -90,6 +91,7 @@ class VersionGate:
         Raise `SelectionError` if the selected version is missing or cannot score `graph`.
         """
         hold_message, is_pinned = None, self._apply_pin(latest)
+        latest = replace(latest, rollback_version=self._find_rollback_version(latest))
         accepted = self._files.load_accepted()
         # A rollback applies behind a pin, so that its end never brings back a withdrawn version.
         if not is_pinned or (accepted and accepted.version < latest.rollback_version):
@@ -133,11 +135,15 @@ class VersionGate:
         """Let `model_version` pass, unless a later one has. It becomes the gate's reference."""
         self._record_acceptance(model_version, REFERENCES)
 
-    def note_rollback(self, version: int) -> None:
-        """Withdraw all versions before `version` in this instance, without writing."""
+    def note_rollback(self, latest: ModelVersion) -> None:
+        """Apply the rollback in the history of `latest` in this instance, without writing."""
         # A new gate has only the client's saved version, which a marker would hide.
         stored = self._files.load_accepted() or load_model_version(self._state_directory)
-        if version > (stored.version if stored else 0):
+        stored_version = stored.version if stored else 0
+        version = max(
+            latest.find_skipping_restore(stored_version), self._find_rollback_version(latest)
+        )
+        if version > stored_version:
             self._files.note_rollback(version)
 
     def pin_version(self, model_version: ModelVersion) -> None:
@@ -322,6 +328,21 @@ class VersionGate:
                 logger.warning("Cannot download version %d: %s", version, error)
         return found
 
+    def _find_rollback_version(self, latest: ModelVersion) -> int:
+        """Return the version before which the history of `latest` withdraws all at this bank.
+
+        A restore that has skipped none of the gate's versions lets no version pass untested.
+        """
+        if not latest.skipped_ranges:
+            return latest.rollback_version
+        files, versions = self._files, list[int]()
+        with suppress(SelectionError):
+            pin = files.read_pin()
+            versions += filter(None, (pin.version, pin.accepted_version))
+        records = files.read_marker(), *map(files.load_version, (ACCEPTED, *REFERENCES))
+        versions += (each.version for each in records if each)
+        return max([latest.rollback_version, *map(latest.find_skipping_restore, versions)])
+
     def _read_rollback_version(self) -> int:
         records = self._files.read_marker(), self._files.load_accepted()
         return max((each.rollback_version for each in records if each), default=0)
@@ -334,7 +355,9 @@ class VersionGate:
                 self._write_acceptance(model_version, references)
 
     def _write_acceptance(self, model_version: ModelVersion, references: tuple[str, ...]) -> None:
-        rollback_version = max(model_version.rollback_version, self._read_rollback_version())
+        rollback_version = max(
+            self._find_rollback_version(model_version), self._read_rollback_version()
+        )
         self._files.save_version(model_version, (ACCEPTED, *references))
         self._files.write_marker(Marker(model_version.version, rollback_version))
 

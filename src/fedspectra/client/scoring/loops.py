@@ -53,6 +53,7 @@ class ScoringLoops:
             inputs = (
                 revision.pinned,
                 latest.rollback_version,
+                latest.skipped_ranges,
                 newest[0].feature_names,
                 self._health.model_problem,
             )

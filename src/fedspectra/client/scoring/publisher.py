@@ -200,13 +200,13 @@ class ScorePublisher:
         epoch = self._epochs.get_epoch(graph, examples, model_version)
         if self._current_scorer and (epoch is not self._scorer.epoch or self._scorer.next_epoch):
             if erasure_token == self._epochs_revision[0] and self._scorer.can_prepare(epoch, graph):
-                self._schedule_epoch(epoch, model_version.rollback_version)
+                self._schedule_epoch(epoch, model_version)
             else:
                 self._current_scorer = None
         self._advance_graph(graph, examples, epoch)
         self._model_version = model_version
 
-    def _schedule_epoch(self, epoch: Epoch, rollback_version: int) -> None:
+    def _schedule_epoch(self, epoch: Epoch, model_version: ModelVersion) -> None:
         """Start the pass of `epoch`, after that of the latest one unless `epoch` revokes it.
 
         So versions that come faster than a pass are skipped, and no work is lost.
@@ -215,7 +215,7 @@ class ScorePublisher:
         if epoch is latest:
             return
         is_first_pass = self._pass.remaining_shard_count and self._pass.revision == 1
-        if is_first_pass and rollback_version <= latest.version <= epoch.version:
+        if is_first_pass and model_version.is_successor_of(latest.version):
             self._has_postponed_epoch = True
         else:
             self._scorer.schedule_epoch(epoch)

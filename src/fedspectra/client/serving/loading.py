@@ -65,7 +65,7 @@ class StateLoader:
                 logger.warning("Cannot ask the replicas for the latest rollback: %s", error)
                 await asyncio.sleep(_ROLLBACK_RETRY_DELAY)
             else:
-                await asyncio.to_thread(self.follower.note_rollback, latest.rollback_version)
+                await asyncio.to_thread(self.follower.note_rollback, latest)
                 return
 
     def _load_state(self) -> float:

@@ -19,6 +19,7 @@ from fedspectra.graph.version import Graph
 from fedspectra.learning.payments import PaymentPredictor
 from fedspectra.learning.window import Window, estimate_window
 from fedspectra.protocol.errors import StorageError, UnavailableError
+from fedspectra.protocol.update import ModelVersion
 from fedspectra.tables import BankSource, TableOptions
 
 _WARM_UP_COUNT = 64
@@ -61,10 +62,10 @@ class StateFollower:
             self.current = self._read_latest_state()
             return self.current
 
-    def note_rollback(self, version: int) -> None:
-        """Refuse the versions before `version` from the next refresh on, unless one is pinned."""
+    def note_rollback(self, latest: ModelVersion) -> None:
+        """Refuse the versions that `latest` withdraws from the next refresh on, unless pinned."""
         with self._lock:
-            self._gate.note_rollback(version)
+            self._gate.note_rollback(latest)
 
     def has_ingested(self, source: BankSource, state: ServingState) -> bool:
         """Return whether `state` has exactly the files that `source` has now."""

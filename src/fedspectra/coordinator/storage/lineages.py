@@ -16,19 +16,27 @@ async def read_lineage(chain: VersionChain, version: int) -> Lineage:
     """Return the lineage of `version`. Lost files of its ancestors do not prevent a result."""
     if lineage := (await chain.read_header(version)).lineage:
         return lineage
-    index, rollback_version = chain.versions.index(version), 0
+    index, base, restore_indices = chain.versions.index(version), Lineage(), list[int]()
     async for header_index, header in _iterate_amendments(chain, index):
         if header.lineage:
-            rollback_version = header.lineage.rollback_version
+            base = header.lineage
             break
         if await _is_rollback(chain, header_index, header):
-            rollback_version = header.version
+            base = base.republish_as(header.version)
             break
-    return replace(await _derive_network(chain, index), rollback_version=rollback_version)
+        if header.origin == "restore" and header_index:
+            restore_indices.append(header_index)
+    for restore_index in reversed(restore_indices):
+        base = base.add_restore(chain.versions[restore_index - 1], chain.versions[restore_index])
+    return replace(
+        await _derive_network(chain, index),
+        rollback_version=base.rollback_version,
+        skipped_ranges=base.skipped_ranges,
+    )
 
 
 async def _derive_network(chain: VersionChain, index: int) -> Lineage:
-    """Return the lineage of `chain.versions[index]`, apart from its `rollback_version`."""
+    """Return the lineage of `chain.versions[index]`, apart from its rollback and restores."""
     lineage, trained_versions = Lineage(), list[int]()
     async for header_index, header in _iterate_amendments(chain, index):
         if header_index > index:  # A rollback has withdrawn it.
