@@ -60,5 +60,5 @@ late rows during a session's first six exports. That guard stays: nothing else s
   it would be days old most of the time, since live rows have no timestamps.
 - **Counts take 4 bytes per slot.** Compressing them would make the size show their magnitude. Fixed widths would save about 0.13 GB, but need a negotiation with 0.4.
 - **Fewer days, rows or bits** change the detection. An unmatched debit of the last 7 days needs its full hash, or its credit is evidence of a fault.
-- **A bank with references sends both kinds of hashes,** and so by calculation up to 12 MB if it samples the maximum of 1,000 rows per slot.
+- **A bank with references sends both kinds of hashes,** so it now [samples fewer rows](bugs/start-with-references-exceeds-8-mb.md).
 - **Sampling is one thread,** at about 0.3 µs per row of the history.

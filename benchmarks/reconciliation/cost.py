@@ -76,7 +76,7 @@ def measure_mailbox(bank_count: int) -> dict:
 
 
 def measure_counting(row_count: int, member_count: int = 10_000) -> dict:
-    """Count 28 days of `row_count` rows. Only the four columns that are read are allocated."""
+    """Count 28 days of `row_count` rows. Only the four counted columns are allocated."""
     rng, end_time = np.random.default_rng(0), 20_000 * 86_400.0
     codes = [f"B{index}" for index in range(member_count)]
     others, is_debit = rng.integers(member_count, size=10**6), rng.random(10**6) < 0.5
@@ -94,12 +94,13 @@ def measure_counting(row_count: int, member_count: int = 10_000) -> dict:
         snapshot=1,
         snapshot_row_count=parts[-1].start,
         time_kind="instant",
+        node_keys=np.zeros(1, np.uint64),
+        bank_codes=codes,
         has_column=columns.__contains__,
         slice_transfers=lambda start, stop, names: Transfers(
             np.arange(start, stop, dtype=np.uint32),
-            None,
-            None,
-            **{name: columns[name][start:stop] for name in names},
+            *np.zeros((2, stop - start), np.uint32),
+            **{name: columns[name][start:stop] for name in names if name in columns},
         ),
     )
     counter, timeline, seconds = RowCounter(), None, {}

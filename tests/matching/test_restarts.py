@@ -55,6 +55,12 @@ def test_fault_in_the_rows_of_a_downtime_is_flagged_at_the_start(
     assert 0.2 <= incident.rate <= 0.35
 
 
+@pytest.mark.xfail(reason="a verdict describes the present", raises=AssertionError, strict=True)
+def test_fault_that_ends_during_a_downtime_is_recorded():
+    consortium = Consortium({"banka": drop_rows(0.3, 9, 17)}, create_payments(6, 200, 33))
+    assert restart_banks(consortium.run_steps(7), 30).run_steps(33).get_incidents()
+
+
 def test_fault_in_the_first_append_is_flagged():
     consortium = Consortium({"banka": copy_rows(0.3, 1, 12)}, create_payments(6, 200, 15))
     consortium.run_steps(0).step = 12
