@@ -24,6 +24,7 @@ from typing import NamedTuple
 from fedspectra.client.model_cache import load_model_version, save_model_version
 from fedspectra.client.scoring.marker_lock import MarkerLock, read_marker_lock
 from fedspectra.client.standby import directives
+from fedspectra.client.standby.pin_lock import read_announced_pin
 from fedspectra.protocol.errors import StorageError, UnavailableError
 from fedspectra.protocol.update import ModelVersion
 from fedspectra.system.files import create_directory, read_file_revision, sync_directory
@@ -67,6 +68,8 @@ class GateFiles:
         self._marker_lock: MarkerLock | None = None
         self._unwritten_marker: Marker | None = None
         """The latest that any process has announced. It outlasts that process."""
+        self._announced_pin = directives.Pin()
+        """Likewise."""
 
     @contextmanager
     def lock_files(self, *, is_shared: bool = False) -> Iterator[None]:
@@ -85,7 +88,9 @@ class GateFiles:
         """Return values that change with the pin and with the accepted version."""
         pin_paths = self._state_directory / directives.FILE_NAME, self._directory / PINNED
         accepted = read_file_revision(self._directory / ACCEPTED), self.read_marker()
-        return Revision((*map(read_file_revision, pin_paths),), accepted)
+        return Revision(
+            (*map(read_file_revision, pin_paths), self._update_announced_pin()), accepted
+        )
 
     def read_marker(self) -> Marker | None:
         """Return the marker, or None if no version has passed since release 0.5."""
@@ -101,10 +106,13 @@ class GateFiles:
         self._unwritten_marker = max(marker, self._unwritten_marker or marker)
 
     def read_pin(self) -> directives.Pin:
-        """Return the recorded pin. If the directives have lost it, `PINNED` still has it."""
+        """Return the latest pin. If the directives have lost it, `PINNED` still has it."""
+        pin = self._update_announced_pin()
         with suppress(StorageError, OSError):
-            if (pin := directives.load_directives(self._state_directory).pin).changed_at:
-                return pin
+            recorded = directives.load_directives(self._state_directory).pin
+            pin = max(recorded, pin, key=lambda each: each.changed_at)
+        if pin.changed_at:
+            return pin
         if not self.has_file(PINNED):
             return directives.Pin()
         if pinned := self.load_version(PINNED):
@@ -192,6 +200,11 @@ class GateFiles:
             logger.warning("Cannot record that version %d has passed: %s", marker.version, error)
             with suppress(OSError):
                 self._marker_lock = MarkerLock(self._directory, *marker)
+
+    def _update_announced_pin(self) -> directives.Pin:
+        pins = self._announced_pin, read_announced_pin(self._state_directory)
+        self._announced_pin = max(pins, key=lambda each: each.changed_at)
+        return self._announced_pin
 
     def _write_pending(self, name: str) -> None:
         save_model_version(self._directory, self.pending[name], name)

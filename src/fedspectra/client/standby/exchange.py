@@ -20,12 +20,14 @@ from fedspectra.client.erasures import ErasureResult, apply_erasures, lock_erasu
 from fedspectra.client.health import Health
 from fedspectra.client.known_header import read_version_time
 from fedspectra.client.participant import Participant
+from fedspectra.client.scoring.marker_lock import MarkerLock
 from fedspectra.client.standby.directives import (
     PADDING_BYTES,
     Directives,
     load_directives,
     update_directives,
 )
+from fedspectra.client.standby.pin_lock import announce_pin
 from fedspectra.client.standby.snapshots import SnapshotNames
 from fedspectra.pki.keys import derive_secret
 from fedspectra.protocol.bank_records import DIRECTIVES_PATH
@@ -57,6 +59,8 @@ class DirectiveExchange:
         self._foreign_erasures: set[Erasure] = set()
         """Those that came from the replicas, and have not been applied."""
         self._limit_warning: str | None = None
+        self._pin_lock: MarkerLock | None = None
+        """It announces a pin from the replicas until that is stored."""
 
     async def wait_for_first_exchange(self) -> None:
         """Wait briefly for the orders of a downtime, so that no ingest precedes them."""
@@ -97,20 +101,30 @@ class DirectiveExchange:
         while True:
             self._names.is_shared |= load_directives(directory).has_standby
             earlier_time, version_time = version_time, read_version_time(directory)
-            if earlier_time and version_time and version_time > earlier_time:
-                # Only a version that has just arrived shows that the wall clock is not behind.
-                correct = partial(self._correct_erasure_times, version_time)
-                await asyncio.to_thread(update_directives, directory, correct)
             now = min(time.time(), version_time or 0.0)
-            local = await asyncio.to_thread(update_directives, directory, self._add_own_state, now)
+            try:
+                if earlier_time and version_time and version_time > earlier_time:
+                    # Only a version that has just arrived shows that the wall clock is not behind.
+                    correct = partial(self._correct_erasure_times, version_time)
+                    await asyncio.to_thread(update_directives, directory, correct)
+                update = self._add_own_state
+                local = await asyncio.to_thread(update_directives, directory, update, now)
+            except OSError:  # A pin applies also if the disk is full or read-only.
+                await self._try_exchange(load_directives(directory), now)
+                raise
             due_at = exchanged_at + jitter * _IDLE_ROUND_COUNT * health.rounds.round_interval
-            if local.has_standby or local != self._exchanged or time.monotonic() > due_at:
-                with suppress(TimeoutError):  # The health reports unreachable replicas.
-                    async with asyncio.timeout(_REQUEST_TIMEOUT):
-                        await self._exchange_directives(local, now)
-                    exchanged_at, jitter = time.monotonic(), random.uniform(0.5, 1.5)
-                    self._has_exchanged.set()
+            is_due = local.has_standby or local != self._exchanged or time.monotonic() > due_at
+            if is_due and await self._try_exchange(local, now):
+                exchanged_at, jitter = time.monotonic(), random.uniform(0.5, 1.5)
             await asyncio.sleep(_POLL_INTERVAL)
+
+    async def _try_exchange(self, local: Directives, confirmed_time: float) -> bool:
+        with suppress(TimeoutError):  # The health reports unreachable replicas.
+            async with asyncio.timeout(_REQUEST_TIMEOUT):
+                await self._exchange_directives(local, confirmed_time)
+            self._has_exchanged.set()
+            return True
+        return False
 
     def _correct_erasure_times(self, version_time: float, stored: Directives) -> Directives:
         directory = self._config.state_directory
@@ -139,7 +153,11 @@ class DirectiveExchange:
         self._foreign_erasures |= {*merged.erasures} - {*local.erasures}
         if self._participant.is_standby and merged.conflict_count > local.conflict_count:
             self._participant.yield_rounds()
+        if merged.pin != local.pin:
+            with suppress(OSError):  # The file system may have no such locks.
+                self._pin_lock = announce_pin(directory, merged.pin)
         await asyncio.to_thread(update_directives, directory, lambda _: merged)
+        self._pin_lock = None
         if self._foreign_erasures:
             self._has_new_erasures.set()
         if merged.is_shared:

@@ -1,0 +1,44 @@
+"""A pin from the bank's other machine applies also if the state directory cannot store it."""
+
+import asyncio
+import errno
+from types import SimpleNamespace
+from unittest.mock import Mock
+
+import pytest
+
+from fedspectra.client.health import Health
+from fedspectra.client.scoring.gate import VersionGate
+from fedspectra.client.scoring.gate_files import GateFiles, SelectionError
+from fedspectra.client.standby import directives
+from fedspectra.client.standby.exchange import DirectiveExchange
+from tests.support.client.examples import create_version
+from tests.support.client.state_bank import Machine
+
+
+@pytest.mark.parametrize(
+    ("function_name", "code"), [("write_record", errno.ENOSPC), ("create_directory", errno.EROFS)]
+)
+def test_pin_and_its_end_reach_other_processes(machine, monkeypatch, function_name, code):
+    standby = Machine(machine.bank, "standby")
+    standby.exchange_directives()
+    (serving_gate := VersionGate(standby.state)).accept_version(accepted := create_version())
+    participant = SimpleNamespace(is_standby=True, request_record=machine.bank.request_record)
+    exchange = DirectiveExchange(standby.config, participant, SimpleNamespace(is_shared=True))
+
+    def receive_pin(version):
+        directives.record_pin(machine.state, version)
+        machine.exchange_directives()
+        revision = serving_gate.read_revision()
+        with monkeypatch.context() as patch:
+            patch.setattr(directives, function_name, Mock(side_effect=OSError(code, "refused")))
+            with pytest.raises(OSError, match="refused"):
+                asyncio.run(exchange.run(Health()))
+        assert serving_gate.read_revision() != revision
+
+    receive_pin(22)
+    with pytest.raises(SelectionError, match="pinned version 22"):
+        serving_gate.load_selection()
+    receive_pin(None)
+    assert serving_gate.load_serving_version().version == accepted.version
+    assert GateFiles(standby.state).read_pin().accepted_version == 22
