@@ -13,6 +13,7 @@ from fedspectra.client.erasures import apply_erasures
 from fedspectra.client.serving.reply_log import append_line, erase_logged_accounts
 from fedspectra.client.standby.directives import load_directives
 from fedspectra.protocol.errors import StorageError
+from fedspectra.tables import TableOptions
 from fedspectra.tables.erasures import Erasure
 from fedspectra.tables.keys import compute_node_keys
 from tests.support.client.state_bank import ACCOUNT_COUNT, Machine
@@ -177,3 +178,17 @@ def test_erased_ids_never_return(machine, monkeypatch, seed):
         assert [each.list_stores_with(account_id) for account_id in erased_ids] == [set()] * 3
         assert each.load_examples().count_examples()
     assert all(path.read_bytes() == content for path, content in backups.items())
+
+
+@pytest.mark.parametrize("role", ["src", "dst"])
+def test_logged_payment_with_a_separate_bank_code_is_erased(tmp_path, role):
+    columns = {"account_bank": "bank", "src_bank": "src_bank", "dst_bank": "dst_bank"}
+    reply = {"scored_at": "2020-01-01T00:00:00Z", "scores": [{"account_id": "AA/1"}]}
+    lines = [
+        msgspec.json.encode({"payment": {role: 777, f"{role}_bank": bank}, "reply": reply}) + b"\n"
+        for bank in ("AA", "BB")
+    ]
+    (path := tmp_path / "log").write_bytes(b"".join(lines))
+    erasure = Erasure(time.time(), compute_node_keys(pl.Series(["AA/777"])).tobytes(), b"")
+    erase_logged_accounts(path, [erasure], TableOptions(columns=columns))
+    assert path.read_bytes() == lines[1]

@@ -23,13 +23,14 @@ import polars as pl
 
 from fedspectra.arrays import UInt64Array
 from fedspectra.client.account_keys import compute_requested_keys
+from fedspectra.client.serving.schema import qualify_endpoint
 from fedspectra.protocol.errors import InputError
 from fedspectra.system.files import sync_directory
 from fedspectra.tables import TableOptions
 from fedspectra.tables.erasures import Erasure, list_erasure_times
 from fedspectra.tables.keys import compute_node_keys
 
-_ID = re.compile(rb'"(?:src|dst|account_id)":("(?:[^"\\]|\\.)*"|-?\d+)')
+_ID = re.compile(rb'"(src|dst|account_id|src_bank|dst_bank)":("(?:[^"\\]|\\.)*"|-?\d+)')
 """It also finds the ids in a line that a crash has cut short."""
 _BATCH_BYTES = 1 << 24
 
@@ -94,16 +95,17 @@ def _copy_lines(
 ) -> bool:
     """Copy about `size` bytes of `source` durably. Return whether `erasures` changed any line."""
     keys, times = list_erasure_times(erasures, is_loose=options.id_matching == "loose")
-    is_changed = False
+    is_changed, has_banks = False, bool(options.columns.get("account_bank"))
     while source.tell() < size and (lines := source.readlines(_BATCH_BYTES)):
         if not (is_final or lines[-1].endswith(b"\n")):  # It is still being written.
             size = source.seek(-len(lines.pop()), os.SEEK_CUR)
-        ids = pl.Series([*{each for line in lines for each in _find_ids(line)}], dtype=pl.String)
+        line_ids = [_find_ids(line, has_banks=has_banks) for line in lines]
+        ids = pl.Series([*{each for found in line_ids for each in found}], dtype=pl.String)
         erased_at: dict[str, float] = {}
         for candidates in _compute_keys(ids, options):
             for index in np.flatnonzero(np.isin(candidates, keys)).tolist():
                 erased_at[ids[index]] = times[keys.searchsorted(candidates[index])]
-        remaining = [_remove_ids(line, erased_at) for line in lines] if erased_at else lines
+        remaining = [*map(partial(_remove_ids, erased_at=erased_at), lines, line_ids)]
         is_changed |= remaining != lines
         target.writelines(remaining)
     target.flush()
@@ -111,12 +113,18 @@ def _copy_lines(
     return is_changed
 
 
-def _find_ids(line: bytes) -> list[str]:
-    ids = []
-    for text in _ID.findall(line):
+def _find_ids(line: bytes, *, has_banks: bool) -> list[str]:
+    """Return the ids in `line`. If `has_banks`, a payment's have their bank codes."""
+    fields = []
+    for key, text in _ID.findall(line):
         with suppress(ValueError):
-            ids.append(str(msgspec.json.decode(text)))
-    return ids
+            fields.append((key, msgspec.json.decode(text)))
+    banks = dict(fields) if has_banks else {}
+    return [
+        str(qualify_endpoint(value, banks.get(key + b"_bank")))
+        for key, value in fields
+        if not key.endswith(b"_bank")
+    ]
 
 
 def _compute_keys(ids: pl.Series, options: TableOptions) -> tuple[UInt64Array, UInt64Array]:
@@ -131,9 +139,9 @@ def _compute_keys(ids: pl.Series, options: TableOptions) -> tuple[UInt64Array, U
     return written_keys, np.concatenate([_compute_keys(each, options)[1] for each in halves])
 
 
-def _remove_ids(line: bytes, erased_at: dict[str, float]) -> bytes:
+def _remove_ids(line: bytes, line_ids: list[str], erased_at: dict[str, float]) -> bytes:
     """Return nothing in place of a line about an erased account, except for its other accounts."""
-    if not (ids := erased_at.keys() & _find_ids(line)):
+    if not (ids := erased_at.keys() & line_ids):
         return line
     try:
         entry = msgspec.json.decode(line)

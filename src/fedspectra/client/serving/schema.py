@@ -39,6 +39,11 @@ class Payment(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defa
     channel: str | None = None
 
 
+def qualify_endpoint(account_id: int | str, bank: int | str | None) -> int | str:
+    """Return the id that a payment's endpoint and its `bank` denote if `account_bank` is mapped."""
+    return f"{bank}/{account_id}" if bank else account_id
+
+
 class AccountScore(msgspec.Struct, frozen=True):
     """An account, as the request names it, and its probability of any class but 0."""
 

@@ -188,7 +188,7 @@ class ScoreServer:
             raise InputError(f"amount is {amount}, but must not be negative. Swap src and dst.")
         has_banks = self._options.columns.get("account_bank")
         ids = [
-            f"{bank}/{value}" if bank and has_banks else value
+            schema.qualify_endpoint(value, bank) if has_banks else value
             for value, bank in ((payment.src, payment.src_bank), (payment.dst, payment.dst_bank))
             if value is not None and not is_empty_endpoint(value)
         ]
