@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from fedspectra.client.readiness import ModelReadiness
 from fedspectra.client.scored_graphs import ScoredGraphs
 from fedspectra.protocol.errors import InputError
+from fedspectra.tables.sources.local import LocalSource
 
 
 def remove_last_feature(version):
@@ -40,3 +41,17 @@ def test_transfers_continue_beside_vanished_accounts_after_a_feature_is_removed(
 
     graph = graphs.current.graph
     assert (graph.account_count, graph.transfer_count) == (len(files.accounts), files.row_count)
+
+
+def test_outage_that_ends_between_two_reads_abandons_no_model(tmp_path, files, monkeypatch):
+    version, readiness = files.create_version(0), ModelReadiness(tmp_path)
+    earlier, latest = version.policy.model, remove_last_feature(version).policy.model
+    list_parts = LocalSource.list_parts
+
+    def fail_once(_):
+        monkeypatch.setattr(LocalSource, "list_parts", list_parts)
+        raise InputError("the source is unreachable")
+
+    monkeypatch.setattr(LocalSource, "list_parts", fail_once)
+    arguments = latest, [latest, earlier], files.source, earlier.feature_names
+    assert readiness._find_abandoned_models(*arguments) == {}

@@ -6,16 +6,16 @@ from pathlib import Path
 
 import msgspec
 
+from fedspectra.client.feature_checks import FeatureChecker
 from fedspectra.client.model_cache import load_model_version
 from fedspectra.client.scored_graphs import ScoredGraphs
 from fedspectra.client.scoring.gate import VersionGate
 from fedspectra.graph.version import Graph
 from fedspectra.learning.architectures import find_architecture
-from fedspectra.protocol.errors import ConfigurationError, InputError
+from fedspectra.protocol.errors import ConfigurationError
 from fedspectra.protocol.model import ModelSpec
 from fedspectra.protocol.update import ModelVersion
-from fedspectra.tables import BankSource, list_parts
-from fedspectra.tables.reader import iter_account_batches
+from fedspectra.tables import BankSource
 
 logger = logging.getLogger(__name__)
 
@@ -30,8 +30,7 @@ class ModelReadiness:
         self._gate = VersionGate(state_directory)
         self._usable_version = load_model_version(state_directory)
         self._unusable_model: ModelSpec | None = None
-        self._checks: dict[tuple[str, ...], tuple[object, str | None]] = {}
-        """By features: the parts that they were read from, and the error."""
+        self._checker = FeatureChecker()
         self._accounts_problem: str | None = None
         """Why the accounts cannot be read again with other features."""
         self.ready_proposal: int | None = None
@@ -120,7 +119,8 @@ class ModelReadiness:
             return str(error)
         if not (added := {*model.feature_names} - {*stored}):
             return None
-        return self._read_features(added, source) or self._accounts_problem
+        problem = self._checker.find_problem(added, source, stored)
+        return problem.message if problem else self._accounts_problem
 
     def _find_abandoned_models(
         self,
@@ -134,37 +134,26 @@ class ModelReadiness:
         Those would block every ingest, and with it the gate. A pinned model is never abandoned.
         """
         pinned, names = self._gate.load_pinned_version(), {*latest.feature_names}
-        problems = {
-            each: self._read_features(removed, source)
-            for each in models
-            if (removed := {*each.feature_names} - names)
-        }
-        unused = {*stored} - names  # The snapshot can have those of a model that is gone.
-        if (
-            not (any(problems.values()) or (unused and self._read_features(unused, source)))
-            or (pinned and problems.get(pinned.policy.model))
-            or self._read_features(names, source)
+
+        def find_missing_features(earlier_names: tuple[str, ...]) -> str | None:
+            if not (removed := {*earlier_names} - names):
+                return None
+            # An outage, or a file that is replaced between the reads, shows nothing.
+            problem = self._checker.find_problem(removed, source)
+            if not problem or problem.is_transient or self._checker.find_problem(names, source):
+                return None
+            is_lasting = self._checker.find_problem(removed, source) == problem
+            return problem.message if is_lasting else None
+
+        problems = {each: find_missing_features(each.feature_names) for each in models}
+        problems = {each: problem for each, problem in problems.items() if problem}
+        # The snapshot can have the features of a model that is gone.
+        if not (problems or find_missing_features(stored)) or (
+            pinned and pinned.policy.model in problems
         ):
             return {}
         self._accounts_problem = None
         return problems | {latest: self._find_problem(latest, source, stored)}
-
-    def _read_features(self, names: set[str], source: BankSource) -> str | None:
-        """Return the error of reading the features `names` from the accounts table, if any."""
-        features = tuple(sorted(names))
-        source = msgspec.structs.replace(source, features=features)
-        try:
-            parts = list_parts(source.accounts, source)
-        except (ConfigurationError, InputError) as error:
-            return str(error)
-        if self._checks.get(features, (None,))[0] != parts:
-            try:
-                for _ in iter_account_batches(parts, source):
-                    pass
-                self._checks[features] = parts, None
-            except InputError as error:
-                self._checks[features] = parts, str(error)
-        return self._checks[features][1]
 
 
 def _find_accounts_problem(graphs: ScoredGraphs) -> str | None:

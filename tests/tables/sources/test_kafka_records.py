@@ -11,8 +11,10 @@ from confluent_kafka import KafkaError, Producer
 from msgspec.structs import replace
 
 from fedspectra.client.inspection import inspect_source
+from fedspectra.client.readiness import ModelReadiness
 from fedspectra.graph.store import GraphStore
 from fedspectra.protocol.errors import InputError
+from fedspectra.protocol.model import ModelSpec
 from fedspectra.tables import BankSource, iter_transfers, list_location, parse_url
 from fedspectra.tables.control_totals import ControlTotalsReader
 from fedspectra.tables.erasures import Erasure
@@ -398,3 +400,23 @@ def test_earlier_key_with_another_meaning_fills_no_empty_value(bank):
     bank.set_options(columns={"amount": "euros"})
     (transfers,) = bank.store.ingest(bank.source).iter_transfers()
     assert str(transfers.amount.tolist()) == "[2.0, nan]"
+
+
+def test_feature_is_missing_while_its_invalid_values_would_cost_accounts(bank):
+    ages = ["30", "unknown", "40", "unknown", "50"]
+    records = [{"account_id": i, "balance": 1.5, "age": age} for i, age in enumerate(ages)]
+    bank.set_options(features=("balance",), account_updates=True)
+    graph, readiness = bank.ingest_records(records, "accounts"), ModelReadiness(bank.directory)
+    model = ModelSpec(feature_names=("balance", "age"))
+    problem = readiness.find_model_problem(model, bank.source, graph)
+    assert "2 accounts would be lost" in problem
+    assert "unknown" in problem
+    graph = bank.ingest_records([records[i] | {"age": "60"} for i in (1, 3)], "accounts")
+    assert readiness.find_model_problem(model, bank.source, graph) is None
+
+
+def test_redelivery_of_most_labels_is_no_conflict(bank):
+    pl.DataFrame({"account_id": range(50)}).write_parquet(bank.directory / "accounts")
+    for count in (50, 45):
+        graph = bank.ingest_records([{"account_id": i, "label": 1} for i in range(count)], "labels")
+    assert (graph.labels.tolist(), bank.store.read_problems()) == ([1] * 50, ())

@@ -4,6 +4,8 @@ import os
 import socket
 import uuid
 from contextlib import suppress
+from datetime import UTC, datetime
+from types import SimpleNamespace
 from unittest.mock import Mock
 
 import polars as pl
@@ -13,8 +15,10 @@ from msgspec.structs import replace
 from pyiceberg.catalog import load_catalog
 
 from fedspectra.client.config import load_client_config
+from fedspectra.client.readiness import ModelReadiness
 from fedspectra.graph.store import GraphStore
 from fedspectra.protocol.errors import InputError
+from fedspectra.protocol.model import ModelSpec
 from fedspectra.tables import list_location, list_parts, parse_url
 from fedspectra.tables.sources import iceberg, objects
 from tests.support.guides import ingest_documented_source
@@ -264,3 +268,50 @@ def test_compaction_does_not_renew_the_age_of_the_data(bank, monkeypatch):
     monkeypatch.setattr(objects.ObjectPart, "read_write_time", lambda _: float("inf"))
     assert bank.ingest().transfer_count == 6
     assert bank.store.find_delivery_time() == delivered_at
+
+
+def create_corrected_labels(bank, create_iceberg_table):
+    """Return an Iceberg table that has cleared account 1, and whose appends `bank` has ingested."""
+    bank.write_object("transfers/1.csv", "src,dst\n1,2\n")
+    appends = [pl.DataFrame({"account_id": [1], "label": [label]}) for label in (1, 0)]
+    table, url = create_iceberg_table("labels", appends[0])
+    bank.source = replace(bank.source, labels=url)
+    for rows in appends:
+        table.append(rows.to_arrow())
+        bank.ingest()
+    return table
+
+
+@pytest.mark.parametrize("variant", ["overwrite", "two appends", "expired"])
+def test_rewrite_of_an_iceberg_table_reverts_no_label(
+    server, tmp_path, create_iceberg_table, variant
+):
+    table = create_corrected_labels(bank := Bank(server, tmp_path), create_iceberg_table)
+    rows = table.scan().to_arrow().sort_by("label")
+    with table.transaction() as transaction:
+        transaction.overwrite(rows[:1] if variant == "two appends" else rows)
+        if variant == "two appends":
+            transaction.append(rows[1:])
+    if variant == "expired":
+        table.maintenance.expire_snapshots().older_than(datetime.now(UTC)).commit()
+    bank.ingest()
+    assert bank.store.get_latest().labels[0] == 0
+
+
+def test_iceberg_append_after_a_separate_deletion_is_no_rewrite(
+    server, tmp_path, create_iceberg_table
+):
+    table = create_corrected_labels(bank := Bank(server, tmp_path), create_iceberg_table)
+    table.delete("label = 1")
+    table.append(pl.DataFrame({"account_id": [1], "label": [1]}).to_arrow())
+    assert (bank.ingest().labels[0], bank.store.read_problems()) == (1, ())
+
+
+def test_failed_download_does_not_keep_a_feature_missing(bank, tmp_path, monkeypatch):
+    bank.write_object("accounts.csv", "account_id,age\n1,30\n2,40\n")
+    readiness, model = ModelReadiness(tmp_path), ModelSpec(feature_names=("age",))
+    graph = SimpleNamespace(feature_names=())
+    with monkeypatch.context() as patch:
+        patch.setattr(objects.ObjectPart, "open", Mock(side_effect=OSError("timeout")))
+        assert "timeout" in readiness.find_model_problem(model, bank.source, graph)
+    assert readiness.find_model_problem(model, bank.source, graph) is None

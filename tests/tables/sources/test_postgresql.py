@@ -1,5 +1,6 @@
 """Tables in a real PostgreSQL server."""
 
+import os
 import random
 import re
 import uuid
@@ -9,12 +10,14 @@ from contextlib import ExitStack, closing
 import polars as pl
 import psycopg
 import pytest
+from msgspec.structs import replace
 
 from fedspectra.cli.erasure import erase_accounts
 from fedspectra.client.config import load_client_config
 from fedspectra.graph.store import GraphStore
 from fedspectra.protocol.errors import InputError
 from fedspectra.tables import TableOptions, iter_transfers, list_location, list_parts, parse_url
+from fedspectra.tables.reader import iter_account_batches, read_accounts
 from fedspectra.tables.sources import postgresql_table, spool
 from tests.support.guides import ingest_documented_source
 from tests.support.tables.files import read_visible_values
@@ -345,3 +348,34 @@ def test_erasure_empties_the_spool_of_a_former_url(database, tmp_path, monkeypat
         paths += [part.path for part in list_parts(source.transfers, source)]
     erase_accounts(tmp_path / "bank.toml", ["1"])
     assert [path.exists() for path in paths] == [False, True]
+
+
+@pytest.mark.parametrize(
+    "query", ["table=payments", "table=payments&cursor=id&refresh_seconds=1e-9"]
+)
+def test_only_new_rows_advance_the_write_time(database, query):
+    def read_write_time():
+        return max(part.read_write_time() for part in database.list_parts(query))
+
+    for _ in range(3):
+        database.execute(INSERT)
+    for part in database.list_parts(query):
+        os.utime(part.path, (1000, 1000))
+    database.execute("DELETE FROM payments WHERE id = 1")
+    assert (round(read_write_time()), database.read_ids(query)) == (1000, [2, 3])
+    database.execute(f"DELETE FROM payments; {INSERT}")
+    assert read_write_time() > 2000
+
+
+def test_boolean_is_read_like_a_parquet_files_and_keeps_its_letters_in_options(database, tmp_path):
+    database.execute(
+        "CREATE TABLE accounts (account_id int, x bool, label bool, closed bool); INSERT INTO "
+        "accounts VALUES (1, true, true, false), (2, false, false, false), (3, true, true, true)"
+    )
+    rows = pl.DataFrame({"account_id": [1, 2], "x": [True, False], "label": [0, 1]})
+    rows.write_parquet(path := tmp_path / "accounts.parquet")
+    options = TableOptions(features=tuple(f"x#{index}" for index in range(8)))
+    expected = read_accounts(path, options)
+    options = replace(options, label_values={"t": 0, "f": 1}, deletions={"closed": ("t",)})
+    actual = pl.concat(iter_account_batches(database.list_parts("table=accounts"), options))
+    assert actual.rows() == expected.rows()

@@ -5,6 +5,7 @@ from collections.abc import Mapping, Sequence
 from typing import NamedTuple, Self
 
 import msgspec
+from msgspec.structs import replace
 
 from fedspectra.graph.order.name_versions import (
     Version,
@@ -22,6 +23,7 @@ from fedspectra.tables.declarations import (
 from fedspectra.tables.order_options import Mode, SourceOrder, VersionRule
 from fedspectra.tables.source import DateOrder
 from fedspectra.tables.sources.names import compute_sort_key
+from fedspectra.tables.urls import Url
 
 _DATE_GROUPS = ("year", "month", "day", "hour", "minute", "second")
 
@@ -78,7 +80,13 @@ class OrderRules(msgspec.Struct, frozen=True):
     @classmethod
     def from_source(cls, source: BankSource, table: str) -> Self:
         """Return the rules of the "labels" or "accounts" `table` of `source`."""
-        return cls(get_declarations(source, table), source.date_order, find_root(source, table))
+        declarations = get_declarations(source, table)
+        schemes = {isinstance(each, Url) and each.scheme for each in source.list_locations(table)}
+        if schemes == {"kafka"} and not any(each.mode for each in declarations.values()):
+            # A topic's parts end wherever a read did, so none is a snapshot that omits an id.
+            default = replace(declarations.get("*", SourceOrder()), mode="changes")
+            declarations = declarations | {"*": default}
+        return cls(declarations, source.date_order, find_root(source, table))
 
     def locate_part(self, part: Part) -> PartPosition:
         name = get_matched_name(part, self.root)

@@ -1,6 +1,7 @@
 """An Iceberg table, whose current snapshot comes from its catalog."""
 
 import threading
+from bisect import bisect_left
 from concurrent.futures import Future, wait
 from functools import lru_cache
 from operator import attrgetter
@@ -74,7 +75,7 @@ class IcebergSource:
             for snapshot in table.snapshots()
             if snapshot.summary is not None
         }
-        parts = []
+        append_ids, parts = _find_appends(table), []
         for file in files:
             # Only an imported file can lack the columns of its partition.
             values = defaults | file.partition_values if is_mapped_by_name else defaults
@@ -84,7 +85,7 @@ class IcebergSource:
                 partition=tuple((field.name, values.get(field.field_id)) for field in fields),
                 relative_name=file.path.rpartition("/")[2],
                 sequence=file.sequence,
-                is_rewrite=operation != Operation.APPEND,
+                is_rewrite=file.snapshot_id not in append_ids,
                 is_compaction=operation == Operation.REPLACE,
             )
             parts.append(part.with_projection(projection))
@@ -176,6 +177,31 @@ class IcebergSource:
         if (part := stat_part(file.path)).size < 0:
             raise InputError(f"{self._url}: {file.path} is missing, or neither local nor in S3.")
         return part
+
+
+def _find_appends(table: Table) -> set[int]:
+    """Return the ids of the snapshots whose transactions are known to have removed no rows.
+
+    PyIceberg overwrites with a deletion and an append in one transaction. Only the metadata log
+    shows whether a snapshot was published without its child.
+    """
+    snapshots = sorted(table.snapshots(), key=attrgetter("sequence_number", "timestamp_ms"))
+    by_id = {each.snapshot_id: each for each in snapshots}
+    published_times = sorted(each.timestamp_ms for each in table.metadata.metadata_log)
+    append_ids: set[int] = set()
+    for snapshot in snapshots:
+        if not snapshot.summary or snapshot.summary.operation != Operation.APPEND:
+            continue
+        if parent := by_id.get(snapshot.parent_snapshot_id or 0):
+            start, stop = (bisect_left(published_times, s.timestamp_ms) for s in (parent, snapshot))
+            is_append = start < stop or parent.snapshot_id in append_ids
+            if not start and parent.summary:  # The log may have lost the parent's entry.
+                is_append |= parent.summary.operation in (Operation.APPEND, Operation.REPLACE)
+        else:  # A parent that has expired may have been a deletion.
+            is_append = not snapshot.parent_snapshot_id and (snapshot.sequence_number or 0) <= 1
+        if is_append:
+            append_ids.add(snapshot.snapshot_id)
+    return append_ids
 
 
 @lru_cache(maxsize=8)

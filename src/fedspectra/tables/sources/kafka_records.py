@@ -41,8 +41,7 @@ def decode_messages(messages: Sequence[Any], max_time: int) -> DecodedMessages:
     hidden = zip(POSITION_COLUMNS, accepted["partition", "offset", "time", "digest"], strict=True)
     rows = create_frame([records[index] for index in accepted["index"]])
     rows = rows.with_columns(**dict(hidden))
-    bounds = positions.group_by("partition").agg(start=pl.min("offset"), stop=pl.max("offset") + 1)
-    offsets = PartOffsets.create(len(messages), {row[0]: row[1:] for row in bounds.rows()})
+    offsets = PartOffsets.describe_positions(positions)
     return DecodedMessages(rows, accepted["written_time"], positions, offsets)
 
 

@@ -12,12 +12,14 @@ from pathlib import Path
 import polars as pl
 import psycopg
 from psycopg.conninfo import conninfo_to_dict, make_conninfo
+from pyarrow.parquet import read_metadata
 
 from fedspectra.protocol.errors import InputError, locate_input_errors
 from fedspectra.tables.parts import Listing
 from fedspectra.tables.source import TableOptions
 from fedspectra.tables.sources.postgresql_table import CursorRange, PostgresTable
 from fedspectra.tables.sources.spool import Spool
+from fedspectra.tables.sources.spool_parts import date_after_part
 from fedspectra.tables.sources.spooled_table import SpooledTable, lock_source_spool
 from fedspectra.tables.urls import Url
 
@@ -118,12 +120,10 @@ class PostgresSource:
 
 def _update_schema(table: PostgresTable, spool: Spool) -> None:
     """Forget the parts of `spool` if they have other columns than `table`."""
-    schema = repr(table.column_types | table.numeric_types)
-    if (
-        schema != spool.record.schema == repr(table.column_types)
-    ):  # 0.4 has spooled numeric as text.
+    schema = repr(table.column_types | table.converted_types)
+    if schema != spool.record.schema == repr(table.column_types):  # 0.4 has spooled them as text.
         for name in spool.record.parts:
-            spool.write_part(name, table.convert_numeric_columns(spool.read_part(name)))
+            spool.write_part(name, table.convert_columns(spool.read_part(name)))
         spool.record.schema = schema
     elif schema != spool.record.schema:
         spool.clear_parts(schema)
@@ -137,7 +137,23 @@ def _replace_rows(table: PostgresTable, spool: Spool) -> None:
         digest = (digest + int(rows.hash_rows().to_numpy().sum())) % 2**63
     if digest == spool.record.digest:
         spool.record.parts = previous_parts
+    elif previous_parts and _has_only_lost_rows(spool, [*previous_parts]):  # That is no delivery.
+        for name in spool.record.parts:
+            date_after_part(spool.directory / name, spool.directory / max(previous_parts))
     spool.record.digest = digest
+
+
+def _has_only_lost_rows(spool: Spool, previous_names: list[str]) -> bool:
+    """Return whether the parts `previous_names` have all rows of the present parts of `spool`."""
+    paths = ([spool.directory / n for n in names] for names in (spool.record.parts, previous_names))
+    count, previous_count = (sum(read_metadata(path).num_rows for path in each) for each in paths)
+    if count >= previous_count:
+        return False
+    current, previous = (
+        _number_hashes(pl.concat(_hash_rows(spool.read_part(name)) for name in names))
+        for names in (spool.record.parts, previous_names)
+    )
+    return current.join(previous, ["hash", "copy"], "anti").is_empty()
 
 
 class _Mirror:

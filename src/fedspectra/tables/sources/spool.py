@@ -82,10 +82,12 @@ class PartOffsets(msgspec.Struct, frozen=True, array_like=True):
     packed_ranges: bytes
 
     @classmethod
-    def create(cls, record_count: int, ranges: OffsetRanges) -> Self:
-        """Pack `ranges`, of which a wide topic's spool has a million."""
-        rows = [(index, start, stop - start) for index, (start, stop) in sorted(ranges.items())]
-        return cls(record_count, zstandard.compress(np.array(rows, "<i8").T.tobytes()))
+    def describe_positions(cls, positions: pl.DataFrame) -> Self:
+        """Pack the range of `offset` in each `partition`. A wide topic's spool has a million."""
+        start, stop = pl.min("offset"), pl.max("offset") + 1
+        rows = positions.group_by("partition").agg(start=start, length=stop - start)
+        columns = rows.sort("partition").to_numpy().astype("<i8").T
+        return cls(len(positions), zstandard.compress(columns.tobytes()))
 
     def unpack_ranges(self) -> OffsetRanges:
         rows = np.frombuffer(zstandard.decompress(self.packed_ranges), "<i8").reshape(3, -1).T
@@ -218,7 +220,7 @@ class Spool:
         if not self._has_record:  # Parts without a record would count as damage after a kill.
             write_record(self._record_path, SpoolRecord(spool_id=self.record.spool_id))
             self._has_record = True
-        write_spooled_part(self.directory / name, rows)
+        write_spooled_part(self.directory / name, rows, is_rewrite=name in self.record.parts)
 
     def read_part(self, name: str, columns: list[str] | None = None) -> pl.DataFrame:
         """Return the rows of a part, or raise `OSError` if it is damaged."""

@@ -1,12 +1,14 @@
 """Adds to a spool the rows that only its backup has."""
 
-import heapq
 import os
+from typing import Any
 
 import polars as pl
 
 from fedspectra.system.records import create_store_id
-from fedspectra.tables.sources.spool import POSITION_COLUMNS, Spool, SpooledPart
+from fedspectra.tables.json_records import create_frame
+from fedspectra.tables.sources.spool import POSITION_COLUMNS, PartOffsets, Spool, SpooledPart
+from fedspectra.tables.sources.spool_alignment import RowAlignment
 
 
 def merge_spools(present: Spool, saved: Spool) -> None:
@@ -23,7 +25,7 @@ def merge_spools(present: Spool, saved: Spool) -> None:
         present.record.spool_id = create_store_id()  # Its next parts differ from the original's.
         present.commit()
         return
-    if not saved.record.topic.offsets:  # The rows of a database are read again.
+    if not (saved.record.topic.offsets and saved.record.parts):  # A database is read again.
         return
     parts, saved_parts = present.record.parts, saved.record.parts
     intact_names = saved_parts.keys() - saved.list_damaged_names()
@@ -34,69 +36,76 @@ def merge_spools(present: Spool, saved: Spool) -> None:
     is_continued = all(parts.get(name, part) == part for name, part in saved_parts.items())
     is_continued &= present.record.spool_id == saved.record.spool_id != ""
     if not is_continued or saved.record.part_count > present.record.part_count:
-        _add_missing_rows(present, saved, [name for name in saved_parts if name in intact_names])
+        if len((alignment := RowAlignment(present, saved)).missing):
+            _replace_parts(present, saved, alignment)
         _advance_offsets(present, saved)
     present.record.updated_at = 0
     present.commit()
 
 
-def _add_missing_rows(present: Spool, saved: Spool, saved_names: list[str]) -> None:
-    """Add the rows of `saved_names` that `present` lacks, by their time.
-
-    Each spool's own order stays, because it decides between an account's records.
-    """
-    record = present.record
-    known_names = [*(record.parts.keys() - present.list_damaged_names())]
-    has_positions = all(
-        {*POSITION_COLUMNS} <= {*spool.list_columns(name)}
-        for spool, names in ((present, known_names), (saved, saved_names))
-        for name in names
-    )
-    known = _list_rows(present, known_names, has_positions=has_positions)
-    rows = _list_rows(saved, saved_names, has_positions=has_positions)
-    missing = rows.join(known, ["hash", "copy"], "anti").partition_by("part", as_dict=True)
-    if not missing:
-        return
-    parts, record.parts = [(part.min_cursor, name, part) for name, part in record.parts.items()], {}
+def _replace_parts(present: Spool, saved: Spool, alignment: RowAlignment) -> None:
+    """Give `present` the rows of `alignment` under new names, so that a kill changes nothing."""
+    record, parts, offsets = present.record, {}, present.record.topic.part_offsets
+    sources = [(spool, name) for spool in (present, saved) for name in spool.record.parts]
     record.part_count = max(record.part_count, saved.record.part_count)
-    added: list[tuple[int, str, SpooledPart]] = []
-    for name in (name for name in saved_names if (name,) in missing):
-        rows, part = saved.read_part(name)[missing[name,]["row"].sort()], saved.record.parts[name]
-        present.write_part(f"saved-{name}", rows)
-        times = rows.get_column(POSITION_COLUMNS[2], default=pl.Series([part.min_cursor]))
-        added.append((times[0], f"saved-{name}", part))
-    for _, name, part in heapq.merge(added, parts, key=lambda each: each[0]):
-        new_name = present.allocate_part_name()
-        (present.directory / new_name).unlink(missing_ok=True)
-        if (present.directory / name).exists():
-            os.link(present.directory / name, present.directory / new_name)
-        record.parts[new_name] = part
-        if offsets := record.topic.part_offsets.get(name):
-            record.topic.part_offsets[new_name] = offsets
-    record.spool_id = create_store_id()
+    for selected in alignment.iter_parts():
+        name, source_name = present.allocate_part_name(), sources[selected["part"][0]][1]
+        (present.directory / name).unlink(missing_ok=True)
+        if alignment.is_present_part(selected):
+            if not _is_replaced(present, source_name, selected, alignment):
+                if (present.directory / source_name).exists():
+                    os.link(present.directory / source_name, present.directory / name)
+                parts[name] = record.parts[source_name]
+                if source_name in offsets:
+                    offsets[name] = offsets[source_name]
+            continue
+        present.write_part(name, _gather_rows(sources, selected))
+        parts[name] = SpooledPart(*selected.select(pl.min("time"), pl.max("max_time")).row(0))
+        used = [sources[index] for index in selected["part"].unique()]
+        if all(
+            each in spool.record.topic.part_offsets and (spool is present or alignment.is_one_log)
+            for spool, each in used
+        ):
+            offsets[name] = PartOffsets.describe_positions(selected)
+    record.parts, record.spool_id = parts, create_store_id()
 
 
-def _list_rows(spool: Spool, names: list[str], *, has_positions: bool) -> pl.DataFrame:
-    """Return the `part`, `row` and `hash` of each row, and its number among equal rows, `copy`.
+def _is_replaced(
+    present: Spool, name: str, selected: pl.DataFrame, alignment: RowAlignment
+) -> bool:
+    """Return whether the part `name` has no readable row, and the backup adds all its records.
 
-    The hash depends neither on the order of the columns nor on empty ones.
+    If it adds only some, the part loses its offsets, so that the topic does not repeat those.
     """
-    frames = [pl.DataFrame(schema={"row": pl.UInt32, "hash": pl.UInt64, "part": pl.String})]
-    for name in names:
-        rows = spool.read_part(name)
-        ignored = POSITION_COLUMNS[2:] if has_positions else POSITION_COLUMNS
-        hashes = (
-            (f"{column}\0" + pl.nth(index).cast(pl.String)).pipe(_hash_cells)
-            for index, column in enumerate(rows.columns)
-            if column not in ignored
-        )
-        hashed = rows.select(hash=pl.reduce(lambda first, second: first ^ second, [*hashes]))
-        frames.append(hashed.with_row_index("row").with_columns(part=pl.lit(name)))
-    return pl.concat(frames).with_columns(copy=pl.int_range(pl.len()).over("hash"))
+    offsets = present.record.topic.part_offsets
+    if selected["row"][0] is not None or name not in offsets:
+        return False
+    if not (added_count := alignment.count_missing_rows(offsets[name].unpack_ranges())):
+        return False
+    return added_count == offsets.pop(name).record_count
 
 
-def _hash_cells(cells: pl.Expr) -> pl.Expr:
-    return pl.when(cells.is_not_null()).then(cells.hash()).otherwise(pl.lit(0, pl.UInt64))
+def _gather_rows(sources: list[tuple[Spool, str]], selected: pl.DataFrame) -> pl.DataFrame:
+    """Return the rows that the `part` and `row` of `selected` denote in `sources`."""
+    frames: dict[int, pl.DataFrame] = {
+        index: spool.read_part(name)[rows["row"]]
+        for (index,), rows in selected.group_by("part")
+        for spool, name in [sources[index]]
+    }
+    if len(frames) == 1:
+        return frames.popitem()[1]
+    # The spelling and the type of a column depend on the other records of its part.
+    values = {
+        index: rows.drop(POSITION_COLUMNS, strict=False).iter_rows(named=True)
+        for index, rows in frames.items()
+    }
+    records: list[dict[str, Any]] = [
+        {key: value for key, value in next(values[index]).items() if value is not None}
+        for index in selected["part"]
+    ]
+    positions = selected["partition", "offset", "time", "digest"]
+    positions.columns = [*POSITION_COLUMNS]
+    return create_frame(records).with_columns(each for each in positions if not each.has_nulls())
 
 
 def _advance_offsets(present: Spool, saved: Spool) -> None:

@@ -1,6 +1,8 @@
 """A spool's Parquet files. Each has the checksum of all its other bytes in its metadata."""
 
 import io
+import os
+from contextlib import suppress
 from pathlib import Path
 
 import polars as pl
@@ -8,13 +10,15 @@ import pyarrow as pa
 import xxhash
 
 from fedspectra.protocol.errors import InputError
-from fedspectra.system.files import write_atomically
+from fedspectra.system.files import replace_atomically
 from fedspectra.system.records import read_stored_file
 from fedspectra.tables.sources.files import FilePart, stat_part
 from fedspectra.tables.write_errors import translate_write_errors
 
 _MARKER = b"fedspectra-checksum="
 _CHECKSUM_LENGTH = 16
+_REWRITE_STEP_NS = 1_000_000
+"""It gives a rewritten part another revision, also at the same size."""
 _verified_revisions: dict[Path, str] = {}
 """A process reads each revision once, because a spool is listed every few seconds."""
 _MAX_VERIFIED_COUNT = 1 << 18
@@ -35,15 +39,23 @@ class DamagedPart(FilePart, frozen=True):
         return True
 
 
-def write_spooled_part(path: Path, rows: pl.DataFrame) -> None:
-    """Replace `path` durably with `rows`."""
+def write_spooled_part(path: Path, rows: pl.DataFrame, *, is_rewrite: bool) -> None:
+    """Replace `path` durably with `rows`. A rewrite keeps the time of their delivery."""
     placeholder = _MARKER.decode() + "0" * _CHECKSUM_LENGTH
     rows.write_parquet(file := io.BytesIO(), compression="lz4", metadata={"spool": placeholder})
     content = bytearray(file.getbuffer())
     start = content.rindex(_MARKER) + len(_MARKER)
     content[start : start + _CHECKSUM_LENGTH] = _compute_checksum(content, start)
-    with translate_write_errors(path, "the spooled rows"):
-        write_atomically(path, bytes(content))
+    with translate_write_errors(path, "the spooled rows"), replace_atomically(path) as new_path:
+        new_path.write_bytes(content)
+        if is_rewrite:
+            date_after_part(new_path, path)
+
+
+def date_after_part(path: Path, previous_path: Path) -> None:
+    """Give `path` a modification time just after that of `previous_path`, if that exists."""
+    with suppress(OSError):
+        os.utime(path, ns=(previous_path.stat().st_mtime_ns + _REWRITE_STEP_NS,) * 2)
 
 
 def open_spooled_part(path: Path) -> FilePart:
