@@ -71,6 +71,37 @@ def test_documentation_gives_the_kind_of_lost_pairs():
     assert list(find_mismatches(manifests)) == []
 
 
+def create_feature_change_manifests(seed) -> Iterator[dict]:
+    """Banks change their features one by one and back, beside faults of the feature counts."""
+    random, consortium = Random(seed), Consortium(12, seed)
+    for step in range(16):
+        changes = {}
+        for index in range(12):
+            is_changed = 3 + index // 3 <= step < 13 - index % 2
+            changes[index] = {
+                "feature_schema": 7 + is_changed,
+                "feature_affinity": -0.6 * is_changed,
+                "label_separation": 0.8 - 0.7 * is_changed,
+                "label_odds": -3,
+                "sampled_labels": 400,
+                "binary_features": 1 + 2 * is_changed + (random.random() < 0.1),
+                "constant_features": 1 - is_changed + (random.random() < 0.1),
+                "empty_features": random.random() < 0.3,
+            }
+        consortium.ingest_snapshot(changes)
+        yield encode_manifest(step + 1, consortium.policy, [], [], consortium.run_round())
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_documentation_gives_the_weights_across_a_change_of_the_features(seed):
+    manifests = list(create_feature_change_manifests(seed))
+    assert list(find_mismatches(manifests)) == []
+    for manifest in manifests:
+        for entry in manifest["contributors"]:
+            del entry["scores"]["feature_schema"]
+    assert any("flagged" in each for each in find_mismatches(manifests))
+
+
 @pytest.mark.parametrize("seed", range(3))
 def test_documentation_gives_the_weights_of_streams(seed):
     manifests = list(create_stream_manifests(seed))

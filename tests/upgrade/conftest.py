@@ -1,6 +1,6 @@
 import pytest
 
-from tests.support.upgrade.releases import RELEASES, extract_release
+from tests.support.upgrade.release_trees import RELEASES, extract_release
 
 
 @pytest.fixture(scope="session")

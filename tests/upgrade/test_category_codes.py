@@ -11,7 +11,7 @@ import pytest
 from fedspectra.graph.store import GraphStore
 from fedspectra.tables import BankSource
 from tests.support.graph.export_jobs import read_conflict_ids
-from tests.support.upgrade.releases import RELEASES, extract_release
+from tests.support.upgrade.release_trees import RELEASES, extract_release
 
 INGEST_FILES = """
 import sys

@@ -11,12 +11,8 @@ from fedspectra.protocol.errors import UnavailableError
 from fedspectra.protocol.wire import RejectedError
 from fedspectra.transport import Transport, Upload
 from tests.support.upgrade import releases
-from tests.support.upgrade.releases import (
-    Release,
-    extract_release,
-    restart_process,
-    run_released_cluster,
-)
+from tests.support.upgrade.release_trees import Release, extract_release
+from tests.support.upgrade.releases import restart_process, run_released_cluster
 
 
 async def test_only_an_upgraded_replica_refuses_an_update_as_invalid(tmp_path, release_tree):

@@ -21,8 +21,8 @@ from tests.support.upgrade.banks import (
     read_flags,
     write_snapshot,
 )
+from tests.support.upgrade.release_trees import RELEASES
 from tests.support.upgrade.releases import (
-    RELEASES,
     restart_process,
     run_command,
     run_python,

@@ -6,9 +6,8 @@ import pytest
 
 from tests.faults.cluster import verify_versions
 from tests.faults.processes import REPOSITORY_DIRECTORY
+from tests.support.upgrade.release_trees import RELEASES, extract_release
 from tests.support.upgrade.releases import (
-    RELEASES,
-    extract_release,
     restart_process,
     run_command,
     run_released_cluster,

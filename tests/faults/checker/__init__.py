@@ -19,6 +19,7 @@ from tests.faults.checker.model_changes import check_model_changes
 from tests.faults.checker.quorum import check_quorum
 from tests.faults.checker.reconciliation import check_reconciliation
 from tests.faults.checker.record import Record, Violation
+from tests.faults.checker.released_weights import check_released_weights
 from tests.faults.checker.serving import check_served_scores
 from tests.faults.checker.signatures import check_signatures
 from tests.faults.checker.traffic import check_traffic
@@ -51,6 +52,7 @@ PROMISES = {
     "quorum": (check_quorum,),
     "auditable_and_private": (
         check_weights,
+        check_released_weights,
         check_reconciliation,
         check_mailbox,
         check_acceptances,

@@ -26,8 +26,9 @@ def has_earlier_rules(manifest: dict) -> bool:
 class WeightModel:
     """Replays the manifests in order, from version 1.
 
-    The checker lacks the detectors of earlier rules, so the trust of their versions is as
-    published. So is that of the version that migrates their state, from which it continues.
+    It lacks the detectors of earlier rules, so the trust of their versions is as published, and
+    `check_released_weights` recomputes that of rules 4. So is the trust of the version that
+    migrates their state, from which it continues.
     """
 
     def __init__(self, read_state: Callable[[str], dict]) -> None:

@@ -21,7 +21,8 @@ from fedspectra.pki.authority import (
 )
 from fedspectra.protocol.kit import read_kit
 from fedspectra.system.files import try_lock_file
-from tests.support.upgrade.releases import RELEASES, extract_release, run_python
+from tests.support.upgrade.release_trees import RELEASES, extract_release
+from tests.support.upgrade.releases import run_python
 
 ARCHIVE_DIRECTORY = Path(__file__).parents[2] / "upgrade" / "stored"
 INGEST_FILES = """

@@ -15,7 +15,7 @@ import tempfile
 from pathlib import Path
 
 from tests.support.tables.servers import create_postgresql, run_seaweedfs
-from tests.support.upgrade.releases import RELEASES, extract_release
+from tests.support.upgrade.release_trees import RELEASES, extract_release
 from tests.upgrade.scenario import steps
 from tests.upgrade.scenario.banks import Bank, PostgresqlTable, S3Table
 from tests.upgrade.scenario.consortium import CURRENT_TREE, Consortium

@@ -19,7 +19,7 @@ from tests.faults.checker.detector.reference import (
     compute_spread,
 )
 from tests.faults.checker.detector.specification import STATISTICS
-from tests.faults.checker.detector.windows import ACCOUNT_KINDS, Accounts, Window
+from tests.faults.checker.detector.windows import ACCOUNT_KINDS, Accounts, Window, has_schema
 
 SOURCES = sorted({statistic.source for statistic in STATISTICS.values()})
 ROW_SOURCES = ("append", "stream")
@@ -72,13 +72,7 @@ class Detector:
                 )
         parent = [*self._banks.values()] or [_create_stand_in(each, manifest) for each in entries]
         reference = Reference([bank.window for bank in parent])
-        account_references = {}
-        for name in ACCOUNT_KINDS:
-            values = [b.accounts.latest[name] for b in parent if name in b.accounts.latest]
-            account_references[name] = compute_center(values), compute_spread(values)
-        tables = [b.accounts.latest for b in parent if "binary_features" in b.accounts.latest]
-        empty_counts = [each.get("empty_features", 0) for each in tables]
-        account_references["empty_features"] = statistics.median(empty_counts or [0])
+        account_references = _compute_account_references([b.accounts.latest for b in parent])
         current = Round(settings["false_incident_rate"] ** -0.25, _compute_common_modes(parent))
 
         version, clients = manifest["version"], [entry["client_id"] for entry in entries]
@@ -88,6 +82,7 @@ class Detector:
             _accept_bank(records[client], reference, version)
         for bank, entry in zip(banks, entries, strict=True):
             _transfer_alarms(bank, entry)
+            bank.window.adopt_schema(entry["scores"])
         results = []
         window_findings = _assess_windows(banks, manifest, reference, current.factor)
         for bank, entry, finding in zip(banks, entries, window_findings, strict=True):
@@ -155,6 +150,17 @@ class Detector:
                         "scores": {name: [2, 0, 1] if is_faulty else [-6]},
                     }
                     bank.add_interval("clock", interval, current, findings)
+
+
+def _compute_account_references(signatures: list[dict]) -> dict:
+    schemas = [each["feature_schema"] for each in signatures if "feature_schema" in each]
+    references = {"feature_schema": statistics.mode(schemas or [None])}
+    signatures = [each for each in signatures if has_schema(each, references["feature_schema"])]
+    for name in ACCOUNT_KINDS:
+        values = [each[name] for each in signatures if name in each]
+        references[name] = compute_center(values), compute_spread(values)
+    counts = [each.get("empty_features", 0) for each in signatures if "binary_features" in each]
+    return references | {"empty_features": statistics.median(counts or [0])}
 
 
 def _restart_accumulators(bank: Bank) -> dict:

@@ -13,6 +13,27 @@ ACCOUNT_KINDS = {
     "binary_features": "features",
     "constant_features": "features",
 }
+FEATURE_COUNTS = ("binary_features", "constant_features")
+FEATURE_DEPENDENT_NAMES = {
+    *("label_separation", "silent_sender_excess", *FEATURE_COUNTS),
+    *("feature_affinity", "feature_affinity.contrast", "partner_affinity", "account_affinity"),
+}
+
+
+def compute_schema_changes(old: dict, scores: dict) -> dict[str, float]:
+    """Return the change of each feature-dependent score, if `feature_schema` has changed."""
+    schemas = old.get("feature_schema"), scores.get("feature_schema")
+    if None in schemas or schemas[0] == schemas[1]:
+        return {}
+    return {name: scores[name] - old[name] for name in FEATURE_DEPENDENT_NAMES & {*old} & {*scores}}
+
+
+def has_schema(scores: dict, schema: float | None) -> bool:
+    return schema is None or scores.get("feature_schema", schema) == schema
+
+
+def _add_changes(scores: dict, changes: dict[str, float]) -> dict:
+    return {name: value + changes.get(name, 0) for name, value in scores.items()}
 
 
 @dataclass
@@ -36,6 +57,12 @@ class Window:
         return {
             name: round(self.latest[name] - each, 4) for name, each in pairs if name in self.latest
         }
+
+    def adopt_schema(self, scores: dict) -> None:
+        if "accounts" in scores and (changes := compute_schema_changes(self.latest, scores)):
+            self.latest, *self.history = (
+                _add_changes(each, changes) for each in (self.latest, *self.history)
+            )
 
     def accept_latest(self, shift) -> None:
         self.history = [self.remove_shift(shift)] * (self.delivery not in APPENDING)
@@ -139,7 +166,12 @@ class Accounts:
         empty_count = scores.get("empty_features", 0)
         if not math.isnan(fall):
             fall = max(fall, self.latest.get("empty_features", 0) - empty_count)
-        if rise > 0 and fall > 0 and "binary_features" in self.baseline:
+        if changes := compute_schema_changes(self.latest, scores):
+            moved = _add_changes(self.baseline, changes)
+            for name in moved.keys() & FEATURE_COUNTS:
+                moved[name] = max(moved[name], self.baseline[name] if name in self.alarms else 0)
+            self.baseline = moved
+        elif rise > 0 and fall > 0 and "binary_features" in self.baseline:
             self.baseline["binary_features"] += min(rise, fall)
         findings, self.latest = [], scores
         for name, kind in ACCOUNT_KINDS.items():
@@ -148,8 +180,9 @@ class Accounts:
                 pairs = [(self.baseline.get(name, math.nan), 0)]
                 is_common = name == "label_separation" and references["label_odds"][0] > -2
                 is_sparse = name == "binary_features" and references[name][1] >= 1
+                is_comparable = has_schema(scores, references["feature_schema"])
                 if name not in {"constant_features", *self.accepted} and not (
-                    is_common or is_sparse
+                    is_common or is_sparse or not is_comparable
                 ):
                     center, spread = references[name]
                     if name == "binary_features":
