@@ -56,3 +56,13 @@ after 90 s none had contact with a majority. The banks were still fetching versi
 raft's relays share one event loop in this scenario, so it does not show what separate machines would do.
 
 **Given up.** Four smaller windows have been tried, and a longer election timeout would slow every failover ([etcd's timing](../etcd-timing.md)).
+
+## An expected failure that can fail
+
+The scenario's expected failure was not strict and usually passed, so it checked nothing. It is now two tests.
+
+- `test_first_windows_of_a_burst_queue_less_than_an_election_timeout` is a strict expected failure without a clock. The three first windows admit 1.5 MB, which is
+  1.5 s at 1 MB/s, and the election timeout is 0.5 s.
+- `test_burst_on_slow_links_commits_without_many_repeats` is the scenario as an ordinary test, with its 50 banks, its links and its limit of 75 uploads. It runs without failure
+  detection and with an election timeout of 5 s, because those depend on the machine's load. It no longer requires that the uploads start over more than 1 s: with that assertion it
+  failed 2 of 14 runs, and the one whose log was kept had 0.9 s. The two tests of the window beside it check the spreading in bytes.

@@ -35,7 +35,8 @@ does vote, so beside a lost replica a needless restart would stop the commits. e
 Of the other two cases of K25, the elections at 10 Mbit/s are [K41's](bug-loosened-overload-tests.md). The disk of 20 IOPS was
 not tried again; [congestion](../congestion.md#a-slow-disk-in-every-majority) has the earlier attempts.
 
-**Test.** `tests/coordinator/etcd/test_lost_announcement.py`, expected to fail.
+**Test.** `tests/coordinator/etcd/test_lost_announcement.py`, expected to fail. Killing the leader raced with the announcement, so the mark could not be strict. Now the links
+drop everything from the moment that the member's etcd logs its leader, which precedes the announcement, until it logs the leader's loss.
 
 The script's limit of 10 s is close. At load averages of 50 to 130 on 32 cores, five runs had longest gaps of 9.7 to 11.3 s, and one of 0.2 had 9.8 s.
 Two runs on a quieter machine had 9.6 and 8.7 s.

@@ -4,12 +4,14 @@ import asyncio
 import dataclasses
 
 import numpy as np
+import pytest
 
 from fedspectra.learning import create_initial_parameters, train_update
 from fedspectra.operator import OperatorClient
 from fedspectra.operator.verification import verify_replica
 from fedspectra.protocol.policy import Policy, RoundPolicy
 from fedspectra.protocol.tensors import decode_tensors, round_delta
+from fedspectra.protocol.wire import RejectedError
 from tests.support.coordinator.cluster import Cluster, create_update
 from tests.support.learning.small_banks import MODEL, create_graph
 
@@ -68,5 +70,11 @@ async def test_faulty_updates_are_flagged_within_ten_rounds_across_a_restart(tmp
             assert max(each.weight for each in flagged.values()) < 0.01
             assert {each.kind for each in await operator.get_incidents()} == {"update"}
             await verify_replica(cluster.addresses[0].url, operator.kit_directory)
+
+            # Release 0.3 cannot decode an entry with such an incident.
+            request = "GET", "/v1/versions/latest/bundle", b"", {"User-Agent": "fedspectra/0.3.0"}
+            assert (await cluster.request("a", *request)).status == 200
+            with pytest.raises(RejectedError, match=r"release 0\.3\.0 cannot read\. Install"):
+                await cluster.request("random_update", *request)
     finally:
         await cluster.close()

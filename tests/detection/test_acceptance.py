@@ -58,3 +58,34 @@ def test_drop_in_a_backlog_is_accepted_only_if_it_can_be_a_side_effect(
         state = weights.state
     accepted, *later = weights.contributors[0].incidents
     assert accepted.is_accepted and [each.kind for each in later] == expected
+
+
+@pytest.mark.xfail(
+    reason="the whole backlog loses the scores of the accepted kind",
+    raises=AssertionError,
+    strict=True,
+)
+@pytest.mark.parametrize(
+    ("accepted_name", "later_name", "expected"),
+    [("thinning", "id_gaps", "drop"), ("scaled_amounts", "scaled_amounts", "amount_scale")],
+)
+def test_backlog_opens_an_incident_of_the_accepted_kind_after_healthy_hours(
+    accepted_name, later_name, expected
+):
+    def create_interval(hour):
+        scores = {name: Score(0.0) for name in (accepted_name, later_name)}
+        if not 2 <= hour < 8:
+            scores[accepted_name if hour < 2 else later_name] = Score(6.0, rate=0.5)
+        times = {"start_time": 10**6 + 3600 * hour, "end_time": 10**6 + 3600 * (hour + 1)}
+        return Interval(token=str(hour), snapshot=1, weight=12, scores=scores, **times)
+
+    state = create_initial_state()
+    for version, hours in enumerate([range(1), range(12)]):
+        evidence = {"stream": Evidence(intervals=tuple(map(create_interval, hours)))}
+        updates = [create_contribution("a", base_version=version, evidence=evidence)]
+        weights = weigh_round(updates, state, create_policy(), version, ["a"] * version)
+        state = weights.state
+    accepted, *later = weights.contributors[0].incidents
+    if not (accepted.is_accepted and accepted.kind == expected):
+        pytest.fail(f"the first incident is {accepted}, expected an accepted {expected}")
+    assert [each.kind for each in later] == [expected]

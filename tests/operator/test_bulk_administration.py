@@ -2,8 +2,11 @@
 
 import asyncio
 import shutil
+import time
 from dataclasses import replace
 from datetime import timedelta
+from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 
@@ -11,6 +14,7 @@ from fedspectra.client import renewal
 from fedspectra.client.config import ClientConfig
 from fedspectra.client.health import Health
 from fedspectra.client.participant import Participant
+from fedspectra.coordinator.certificates import CertificateRegistry
 from fedspectra.operator import OperatorClient, client
 from fedspectra.operator.applications import read_applications
 from fedspectra.operator.certificates import (
@@ -24,8 +28,8 @@ from fedspectra.pki import layout
 from fedspectra.pki.authority import Authority, encode_certificate, read_certificate
 from fedspectra.protocol.errors import FedspectraError, InputError, VerificationError
 from fedspectra.tables import BankSource
-from tests.support.coordinator.cluster import Cluster
-from tests.support.polling import wait_until
+from tests.support.coordinator.cluster import Cluster, run_cluster
+from tests.support.polling import TIMEOUT, wait_until
 
 NAMES = ("c", "d", "e", "f", "g")
 TABLE = "bank_id,account_count,bank_codes\nc,1,C1 C2\nd,2,\ne,3,\nf,4,\ng,5,G1\n"
@@ -140,6 +144,56 @@ async def test_running_client_installs_its_renewed_certificate(tmp_path, operato
         )
     await operator.revoke("a")
     assert await renew_bank_certificates(operator) == (0, ["b"])
+
+
+async def test_running_client_presents_its_renewed_certificate(tmp_path, operator, monkeypatch):
+    kit, authority = tmp_path / "banks" / "a", Authority.load(operator.kit_directory)
+    renewed = read_certificate(path := kit / layout.CERTIFICATE)
+    expiring = authority.issue_certificate(
+        renewed.public_key(), "bank", "a", lifetime=timedelta(days=3)
+    )
+    await operator.publish_bank_certificates([path.read_text()])
+    path.write_bytes(encode_certificate(expiring))
+    source = BankSource(accounts=tmp_path / "accounts", transfers=tmp_path / "transfers")
+    config = ClientConfig(kit_directory=kit, state_directory=tmp_path / "state", source=source)
+    expiries, observe_bank = [], CertificateRegistry.observe_bank
+
+    def record_expiry(registry, identity, release):
+        expiries.append(identity.expires_at)
+        observe_bank(registry, identity, release)
+
+    monkeypatch.setattr(CertificateRegistry, "observe_bank", record_expiry)
+    # The error ends `follow_renewals` after its first request.
+    monkeypatch.setattr(renewal, "random", SimpleNamespace(uniform=Mock(side_effect=EOFError)))
+    async with Participant(kit, config.state_directory) as participant:
+        await participant.request_record("GET", "/v1/versions/latest/bundle")
+        with pytest.raises(EOFError):
+            await renewal.follow_renewals(config, participant, Health())
+        assert expiries[-1] == expiring.not_valid_after_utc.timestamp()
+        async with asyncio.timeout(TIMEOUT):  # A connection is replaced only while none is in use.
+            while expiries[-1] != renewed.not_valid_after_utc.timestamp():
+                await participant.request_record("GET", "/v1/versions/latest/bundle")
+
+
+@pytest.mark.parametrize(("day_count", "expected"), [(2, (1, ["b"])), (4, (0, ["a", "b"]))])
+async def test_renewal_names_a_bank_whose_certificate_has_expired(
+    tmp_path, monkeypatch, day_count, expected
+):
+    async with (
+        run_cluster(tmp_path, {"a": 1, "b": 1}) as cluster,
+        OperatorClient(tmp_path / "operator", 60) as operator,
+    ):
+        key = read_certificate(path := tmp_path / "banks" / "a" / layout.CERTIFICATE).public_key()
+        authority, lifetime = Authority.load(operator.kit_directory), timedelta(days=3)
+        path.write_bytes(
+            encode_certificate(authority.issue_certificate(key, "bank", "a", lifetime=lifetime))
+        )
+        for target in ("/v1/certificate", "/v1/versions/latest/bundle"):
+            await cluster.request("a", "GET", target)
+        clock = SimpleNamespace(time=lambda: time.time() + day_count * 86_400)
+        monkeypatch.setattr("fedspectra.operator.certificates.time", clock)
+
+        assert await renew_bank_certificates(operator) == expected
 
 
 async def test_repeated_enrollment_suspends_only_the_new_banks(operator):

@@ -10,7 +10,7 @@ from fedspectra.protocol.base import compute_digest
 from fedspectra.protocol.errors import UnavailableError
 from fedspectra.protocol.wire import RejectedError
 from fedspectra.transport import Transport, Upload
-from tests.support.upgrade import releases
+from tests.support.upgrade import release_trees
 from tests.support.upgrade.release_trees import Release, extract_release
 from tests.support.upgrade.releases import restart_process, run_released_cluster
 
@@ -53,6 +53,6 @@ async def test_weighting_process_refuses_a_replica_of_another_release(tmp_path, 
 def test_missing_release_commit_skips_only_in_a_shallow_clone(
     tmp_path, monkeypatch, has_whole_history, expected
 ):
-    monkeypatch.setattr(releases, "has_whole_history", lambda: has_whole_history)
+    monkeypatch.setattr(release_trees, "has_whole_history", lambda: has_whole_history)
     with pytest.raises(expected, match="lacks commit 0000000"):
         extract_release(Release("0.0.0", "0000000", 1, 1), tmp_path)

@@ -8,7 +8,6 @@ import pytest
 from fedspectra.coordinator.consortium import allocate_local_addresses
 from tests.support.coordinator.etcd.member_cluster import MemberCluster
 from tests.support.coordinator.links import Link
-from tests.support.polling import wait_until
 
 
 def write_etcd_log(cluster, index):
@@ -24,7 +23,11 @@ def write_etcd_log(cluster, index):
     return log_path
 
 
-@pytest.mark.xfail(reason="K25: etcd does not repeat its announcement to a new leader")
+@pytest.mark.xfail(
+    reason="K25: etcd does not repeat its announcement to a new leader",
+    raises=AssertionError,
+    strict=True,
+)
 async def test_starting_member_serves_without_a_timeout_after_it_has_lost_its_leader(tmp_path):
     cluster, links = MemberCluster(tmp_path, 3), [Link() for _ in range(3)]
     async with contextlib.AsyncExitStack() as stack:
@@ -34,14 +37,16 @@ async def test_starting_member_serves_without_a_timeout_after_it_has_lost_its_le
             await links[index].relay((config.address.host, config.address.peer_port), endpoint)
             cluster.configs[index] = dataclasses.replace(config, etcd_listen_address=endpoint)
         await stack.enter_async_context(cluster)
-        await wait_until(lambda: any(each.is_leader for each in cluster.members.values()))
-        leader = next(index for index, each in cluster.members.items() if each.is_leader)
-        follower = (leader + 1) % 3
-        await cluster.stop_members(follower)
-        log_path, links[follower].delay = write_etcd_log(cluster, follower), 0.2
-        cluster.start_members(follower)
-        await wait_until(lambda: "elected leader" in log_path.read_text())
-        await cluster.stop_members(leader)
-        links[follower].delay = 0.0
+        await cluster.stop_members(0)
+        log_path = write_etcd_log(cluster, 0)
+
+        def has_first_leader():
+            """etcd logs its leader before it sends the announcement, so the cut always drops it."""
+            log = log_path.read_text()
+            return "elected leader" in log and "lost leader" not in log
+
+        for link in links:
+            link.is_cut = has_first_leader
+        cluster.start_members(0)
         await cluster.wait_until_ready()
         assert "failed to publish" not in log_path.read_text()

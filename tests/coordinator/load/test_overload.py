@@ -7,10 +7,11 @@ import time
 import numpy as np
 import pytest
 
+from fedspectra.coordinator.etcd import process
 from fedspectra.coordinator.etcd.gateway import EtcdGateway
 from fedspectra.coordinator.load.links import PeerLink
 from fedspectra.coordinator.load.slowness import SlownessTracker
-from fedspectra.coordinator.load.window import MIN_TRANSFER_COUNT
+from fedspectra.coordinator.load.window import MIN_TRANSFER_COUNT, TransferWindow
 from fedspectra.coordinator.storage import disk
 from fedspectra.transport.inactivity import InactivityTimer
 from tests.support.coordinator.cluster import run_cluster
@@ -21,6 +22,8 @@ from tests.support.coordinator.load.overload import (
 from tests.support.polling import wait_until
 
 WINDOW_BYTES = 210_000
+UPDATE_BYTES = 100_000
+SLOW_LINK_RATE = 1e6
 
 
 @pytest.fixture
@@ -38,21 +41,37 @@ def no_failure_detection(monkeypatch):
 
 
 @pytest.mark.xfail(
-    reason="K41: on full links and a starved CPU, etcd loses its leader and banks upload again",
-    strict=False,
+    reason="K41: at 1 MB/s, the first windows delay raft for longer than the election timeout",
+    raises=AssertionError,
+    strict=True,
 )
-async def test_burst_on_slow_links_is_spread_out_and_commits(tmp_path, caplog):
+async def test_first_windows_of_a_burst_queue_less_than_an_election_timeout():
+    """The aggregator's link carries its banks' updates and both peers' segments."""
+    windows = [TransferWindow(is_bank_traffic=True), TransferWindow(), TransferWindow()]
+    transfers = [
+        asyncio.create_task(window.start_transfer(f"bank-{index}", UPDATE_BYTES))
+        for window in windows
+        for index in range(17)
+    ]
+    await asyncio.sleep(0)  # Each task has now asked for its admission.
+    queued_bytes = sum(window.active_bytes for window in windows)
+    for transfer in transfers:
+        transfer.cancel()
+    assert queued_bytes / SLOW_LINK_RATE < process.ELECTION_TIMEOUT_MS / 1000
+
+
+@pytest.mark.usefixtures("no_failure_detection")
+async def test_burst_on_slow_links_commits_without_many_repeats(tmp_path, caplog, monkeypatch):
+    """K41's elections would depend on the machine's load, so the election timeout is longer."""
     caplog.set_level(logging.INFO, "fedspectra.transport")
+    monkeypatch.setattr(process, "ELECTION_TIMEOUT_MS", 5000)
     banks = {f"bank-{index}": 1 for index in range(50)}
     async with run_linked_cluster(tmp_path, banks, {"x": np.zeros(25_000, np.float32)}) as cluster:
         for link in cluster.links:
-            link.rate = 1e6
+            link.rate = SLOW_LINK_RATE
         async with run_first_round(cluster, banks):
             assert len((await cluster.wait_for_manifest(1)).contributors) == len(banks)
-    upload_times = [record.created for record in caplog.records if "uploading" in record.message]
-    assert len(banks) <= len(upload_times) <= 1.5 * len(banks)
-    # The links need 5 s for the updates, which were all ready at once.
-    assert upload_times[len(banks) - 1] - upload_times[0] > 1
+    assert len(banks) <= caplog.text.count("uploading") <= 1.5 * len(banks)
 
 
 @pytest.mark.usefixtures("no_failure_detection")

@@ -19,6 +19,8 @@ class Link:
         self.rate = float("inf")
         self.delay = 0.0
         """Seconds that are added to what the replica sends."""
+        self.is_cut = lambda: False
+        """While it returns true, a connection that carries a chunk is closed without that chunk."""
         self.longest_queue_delay = 0.0
         self._free_at = {"in": 0.0, "out": 0.0}
         self._servers = []
@@ -60,7 +62,7 @@ class Link:
 
     async def _queue_chunks(self, direction, reader, queue):
         with contextlib.suppress(OSError):
-            while chunk := await reader.read(CHUNK_BYTES):
+            while (chunk := await reader.read(CHUNK_BYTES)) and not self.is_cut():
                 now = time.monotonic()
                 sent_at = max(self._free_at[direction], now) + len(chunk) / self.rate
                 self._free_at[direction] = sent_at
