@@ -7,9 +7,7 @@ from collections.abc import Iterator
 
 from tests.faults.checker.audit import compare_fields
 from tests.faults.checker.record import Record
-from tests.support.upgrade.release_trees import RELEASES, extract_release
 
-_RELEASE = RELEASES["0.4.0"]
 _COMPUTE_WEIGHTS = """
 import json, sys
 from tests.faults.checker.weights import WeightModel
@@ -22,14 +20,17 @@ def check_released_weights(record: Record) -> Iterator[str]:
     """Check the suspicions, flags and trusts of a consortium that began under weighting rules 4."""
     manifests = []
     for manifest in record.iter_manifests():
-        if manifest.get("weighting_rules") != _RELEASE.weighting_rules:
+        if manifest.get("weighting_rules") != 4:
             break
         manifests.append(manifest)
     if not manifests:
         return
+    # It imports pytest, which the benchmarks that use the checker do not need.
+    from tests.support.upgrade.release_trees import RELEASES, extract_release
+
     result = subprocess.run(
         [sys.executable, "-c", _COMPUTE_WEIGHTS],
-        cwd=extract_release(_RELEASE),
+        cwd=extract_release(RELEASES["0.4.0"]),
         input=json.dumps(manifests),
         capture_output=True,
         text=True,
