@@ -1,12 +1,17 @@
 # The items at a substitute host are not delivered once the host returns
 
-Found by a model that tested the replicas as processes. It came with the [spread mailbox](../spread-mailbox.md). **Open.**
+Found by a model that tested the replicas as processes. It came with the [spread mailbox](../spread-mailbox.md).
 
 **Symptom.** An item that was posted during a replica's outage, and not read before its return, stays at the substitute for an hour. The recipient sees another `mailbox_id` and asks for
 it again, which hid the loss from complete clients.
 
 **Cause.** A bank's host changes at once, and nothing moves its queues.
 
-**Considered, not built.** The substitute could post its queues to the host. They would arrive behind newer items of the same pairs, and with items that were read but not acknowledged.
+**Fix.** Once a second, a replica posts about 512 KiB of its prompt items to the healthy replicas that their recipients prefer to it. Items move only toward the front of a bank's order,
+so replicas with different views of health do not exchange them.
 
-**Test.** The expected failure `tests/client/test_mailbox.py::test_item_at_a_substitute_is_delivered_after_the_host_has_returned`.
+**Cost.** Such an item can arrive behind a newer one of its pair, or twice. A pair treats that like a loss or a retry. One that the host refuses is dropped, with a line in the log.
+
+**Open.** Histories stay at the substitute, and are asked for again. Moving up to 384 MiB would need the admission of both links.
+
+**Test.** `tests/client/test_mailbox.py::test_item_at_a_substitute_is_delivered_after_the_host_has_returned`, with an expected failure for the bulk lane.

@@ -12,6 +12,7 @@ from fedspectra.client import mailbox as client_module
 from fedspectra.client.mailbox import MailboxClient
 from fedspectra.client.participant import Participant
 from fedspectra.coordinator import mailbox as mailbox_module
+from fedspectra.coordinator import mailbox_forwarding
 from fedspectra.coordinator.load import background
 from fedspectra.coordinator.mailbox_forwarding import MailboxRouter
 from fedspectra.protocol.mailbox import MAILBOX_PATH, BulkItem, Item, MailboxRequest
@@ -151,22 +152,34 @@ async def test_replicas_that_cannot_reach_each_other_pass_items_on(tmp_path, mon
             assert sorted(item.bank for item in await receive_items(client, len(NAMES))) == NAMES
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="a substitute passes no queue on to the host that returns",
+BULK_FAILURE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a substitute passes on only its prompt lane"
 )
-async def test_item_at_a_substitute_is_delivered_after_the_host_has_returned(tmp_path, monkeypatch):
+
+
+@pytest.mark.parametrize("is_bulk", [False, pytest.param(True, marks=BULK_FAILURE)])
+async def test_item_at_a_substitute_is_delivered_after_the_host_has_returned(
+    tmp_path, monkeypatch, is_bulk
+):
+    monkeypatch.setattr(mailbox_forwarding, "_MEMBER_INTERVAL", 0.05)
     async with run_clients(tmp_path, monkeypatch) as (cluster, clients):
-        sender, recipient = NAMES[:2]
-        host = order_replicas(cluster.addresses, recipient)[0]
+        sender, recipient, other = NAMES[:3]
+        host, substitute, _ = order_replicas(cluster.addresses, recipient)
+        replica = cluster.replicas[cluster.addresses.index(substitute)]
+        mailbox = replica.mailbox_router.mailbox
         with monkeypatch.context() as patch:
-            for replica in cluster.replicas.values():
-                patch.setattr(replica.health, "is_healthy", lambda name: name != host.name)
-            await clients[sender].exchange_items([Item(recipient, b"first")])
-        await clients[sender].exchange_items([Item(recipient, b"second")])
+            for each in cluster.replicas.values():
+                patch.setattr(each.health, "is_healthy", lambda name: name != host.name)
+            item = BulkItem(recipient, 2 * HISTORY) if is_bulk else Item(recipient, b"first")
+            await clients[sender].exchange_items([item])
+            await wait_until(lambda: not clients[sender].list_waiting_recipients())
+            await clients[other].exchange_items([Item(recipient, b"other")])
+            assert mailbox.byte_count
+        await wait_until(lambda: not mailbox.list_prompt_recipients())
+        remaining_bytes = mailbox.byte_count
         items = await receive_items(clients[recipient], 1)
-    assert [item.content for item in items] == [b"first", b"second"]
+    assert not remaining_bytes
+    assert items == [Item(sender, item.content), Item(other, b"other")]
 
 
 async def post_as_release_0_4(cluster, sender, *items):

@@ -197,6 +197,22 @@ class Mailbox:
             for member in self._members.values():
                 self._remove_old_items(member, last_serial)
 
+    def list_prompt_recipients(self) -> list[ClientId]:
+        """Return the banks for which items wait in the prompt lane."""
+        return [bank for bank, member in self._members.items() if member.prompt.items]
+
+    def peek_prompt_items(
+        self, bank: ClientId, enrollments: Mapping[ClientId, Enrollment]
+    ) -> tuple[list[Item], int]:
+        """Return the first valid prompt items for `bank`, and the last visited one's serial."""
+        queue, items = self._register_member(bank, enrollments).prompt, list[Item]()
+        count = self._read_items(queue, items, enrollments)
+        return items, queue.serials[count - 1] if count else 0
+
+    def remove_prompt_items(self, bank: ClientId, last_serial: int) -> None:
+        queue = self._members[bank].prompt
+        queue.remove_items(bisect.bisect_right(queue.serials, last_serial))
+
     def list_new_members(self, cursor: MailboxCursor) -> tuple[MailboxCursor, list[ClientId]]:
         """Return the next cursor, and the banks that have joined or changed since `cursor`."""
         names = self._member_log[self._count_known_members(cursor) :]

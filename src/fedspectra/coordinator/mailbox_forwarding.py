@@ -6,10 +6,12 @@ tries them. Reads are therefore local, and banks post their bulk items at the re
 
 import asyncio
 import contextlib
+import logging
 import time
 from collections import defaultdict, deque
 from collections.abc import Callable, Mapping
-from functools import partial
+from functools import lru_cache, partial
+from itertools import takewhile
 from typing import NoReturn
 
 import msgspec
@@ -18,7 +20,8 @@ from fedspectra.coordinator.health import HealthMonitor
 from fedspectra.coordinator.mailbox import Mailbox
 from fedspectra.coordinator.peer_pools import PeerPools
 from fedspectra.protocol.base import ClientId
-from fedspectra.protocol.kit import Enrollment
+from fedspectra.protocol.kit import Enrollment, ReplicaAddress
+from fedspectra.protocol.limits import MAX_BANK_COUNT
 from fedspectra.protocol.mailbox import (
     UNREACHABLE_NOTE,
     Item,
@@ -27,6 +30,8 @@ from fedspectra.protocol.mailbox import (
     MailboxRequest,
 )
 from fedspectra.transport.failover import order_replicas
+
+logger = logging.getLogger(__name__)
 
 PEER_MAILBOX_PATH = "/peer/mailbox"
 """Takes a list of `ForwardedRequest`, and returns the encoded replies to the first few or all."""
@@ -55,6 +60,13 @@ class _BatchQueue(deque[tuple[ForwardedRequest, _Reply]]):
     """The requests that wait for one host in one lane."""
 
     sender_count = 0
+
+
+@lru_cache(MAX_BANK_COUNT)
+def _list_earlier_names(
+    replicas: tuple[ReplicaAddress, ...], bank: ClientId, name: str
+) -> tuple[str, ...]:
+    return (*takewhile(name.__ne__, (each.name for each in order_replicas(replicas, bank))),)
 
 
 class MailboxRouter:
@@ -108,6 +120,22 @@ class MailboxRouter:
             result = msgspec.structs.replace(result, unhealthy_replicas=self._unhealthy_names)
         return msgspec.structs.replace(result, refused=refused) if refused else result
 
+    async def return_queues(self) -> NoReturn:
+        """Pass the prompt items that this replica took as a substitute on, until cancelled."""
+        while True:
+            await asyncio.sleep(_MEMBER_INTERVAL)
+            returns, byte_count = [], 0
+            for bank in self.mailbox.list_prompt_recipients():
+                if bank in (enrollments := self._get_enrollments()) and (
+                    host := self._find_earlier_host(bank)
+                ):
+                    items, last_serial = self.mailbox.peek_prompt_items(bank, enrollments)
+                    returns.append((host, bank, items, last_serial))
+                    byte_count += sum(item.byte_count for item in items)
+                if byte_count >= _MAX_BATCH_BYTES:  # One batch a second needs no admission.
+                    break
+            await asyncio.gather(*(self._return_items(*each) for each in returns))
+
     async def run(self) -> NoReturn:
         """Copy the peers' members, follow their enrollments and expire items, until cancelled."""
         names: dict[ClientId, None] = {}
@@ -135,6 +163,32 @@ class MailboxRouter:
         for sender in self._senders:
             sender.cancel()
         await asyncio.gather(*self._senders, self._pools.aclose(), return_exceptions=True)
+
+    def _find_earlier_host(self, bank: ClientId) -> str | None:
+        """Return the first healthy replica before this one in the order of `bank`.
+
+        Items move only in that direction, so replicas that disagree on a host do not exchange them.
+        """
+        names = _list_earlier_names(self._health.configuration.current.replicas, bank, self._name)
+        return next(filter(self._health.is_healthy, names), None)
+
+    async def _return_items(
+        self, host: str, bank: ClientId, items: list[Item], last_serial: int
+    ) -> None:
+        """Post the `items` for `bank` at `host`. They stay here if it does not answer."""
+        requests: defaultdict[ClientId, list[Item]] = defaultdict(list)
+        for item in items:
+            requests[item.bank].append(Item(bank, item.content))
+        replies = await asyncio.gather(
+            *(
+                self._forward_request(host, sender, MailboxRequest(items=each, reads="nothing"))
+                for sender, each in requests.items()
+            )
+        )
+        if not replies or any(replies):
+            if lost_count := sum(not reply or bool(reply.refused) for reply in replies):
+                logger.warning("%s refused the items of %d banks for %s", host, lost_count, bank)
+            self.mailbox.remove_prompt_items(bank, last_serial)
 
     def _split_request(
         self, bank: ClientId, request: MailboxRequest
