@@ -27,7 +27,7 @@ Rounds were 100 s apart, and parts 300 s. One bank in twenty had a fault of its 
   but its largest exchange of counts had 26 MB, where the first one's had 33 MB and retries.
 - **Matching after a restart.** In the first run, 12 of the 120 restarted banks had no further evidence from matching, since they had [missed an append](bugs/restart-misses-an-append.md). In the second,
   none of the 120 had any in the seven remaining rounds. Their first part went into the histories, and their second was the large one. Their counts were on time.
-- **A large part hides a fault (open).** In the second run, only the five banks with copies were flagged. The others, five with a drop of 50% among them, were not, although the large part had the fault too.
+- **A large part hides a fault ([since fixed](bugs/large-part-hides-a-fault.md)).** In the second run, only the five banks with copies were flagged. The others, five with a drop of 50% among them, were not, although the large part had the fault too.
   Matching takes no evidence from a bulk posting. Why the counts did not flag them was not diagnosed. These banks have about 360 rows per part, at which earlier runs needed two to four parts,
   and the run ended before the next ordinary part counted. So it does not show whether the flag is only late. To repeat it:
   `--smallest 20000 --largest 60000 --rows-per-account 100 --interval 100 --onset-part 2 --defect-part 2 --large-part 3`, with more than 15 rounds.

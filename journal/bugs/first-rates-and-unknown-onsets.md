@@ -20,7 +20,7 @@ The whole detector in one process, on an unused seed of the workload of `benchma
 | The same, third part | 14% to 25% | 14% to 30% |
 
 - **Open.** A reference with the same drop agrees with the bank, and counts until it is flagged. So a shared defect's first rate is too low by the share of the banks that have it, besides the chance of a few dozen rows.
-  A phantom rate that only `new_pairs` or `dormant_pairs` gives has no second estimate: 34% for 19% in one replay. The first is an expected failure.
+  A phantom rate that only `new_pairs` or `dormant_pairs` gives has no second estimate: 34% for 19% in one replay, and 25% for 18% at a bank of 1M accounts without counts. The first is an expected failure.
 - **What failed.** Always omitting the onset's slot gave a rate of 0 for a fault of one large slot.
 - **Cost.** `Interval`, `Incident` and the detector's state have an optional field, and weighting rules 5 changed. A drop's later rates are a few points higher.
 - **Tests.** `tests/reconciliation/test_rates.py`, `test_rate_of_phantoms_is_the_mean_of_their_two_highest_estimates`, `test_fault_in_the_history_is_flagged_at_once_until_it_ends`.

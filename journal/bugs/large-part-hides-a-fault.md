@@ -25,9 +25,11 @@ Counts alone, on the tests' network, one tuning seed. 35% of the banks have a fa
 So with few references or with batches, a threefold surge is still less evidence than an ordinary slot. With a defect of 5% to 50% at 30% of 20 or 80 banks, in six runs in the surge alone, all of those were flagged
 within three further slots, and no other.
 
-On the unused seeds 7100 and 7101 of `mixed_rails`, `instant_rail` and `clearing_network` (32 banks, 2 days), and 7100 of `held_out`, with matching, this change and those of
-[long postings](long-posting-flags-healthy-bank.md) and [delays](released-delay-flags-healthy-bank.md) altered no catch and no delay: 59 of 69 faults, 54 in time, and one false `id_gaps` in 217 bank-days.
+On the unused seeds 7100 and 7101 of `mixed_rails`, `instant_rail` and `clearing_network` (32 banks, 2 days), and 7100 of `held_out` and `wide_network`, with matching, this change and those of
+[long postings](long-posting-flags-healthy-bank.md) and [delays](released-delay-flags-healthy-bank.md) altered no catch and no delay: 76 of 90 faults, 70 in time, and one false `id_gaps` in 249 bank-days.
 That is too short to show a change in the rate of false alarms.
+
+With 12 real clients and the options of the first run, all three drops of 20% were flagged in the first round after the large part, as 21%, and no healthy bank was. 400 clients were not run again.
 
 ## What failed
 - **Testing each pair against the bank's common effect.** References with a drop of 20% then looked like postings, so only 4 of 12 faulty banks were flagged.
