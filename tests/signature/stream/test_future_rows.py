@@ -5,7 +5,14 @@ import pytest
 
 from tests.support.signature.stream.clock_limits import mark_open_bug
 from tests.support.signature.stream.feeds import HISTORY_END
-from tests.support.signature.stream.running_bank import DAY, DST, TIME, RunningBank, sample_share
+from tests.support.signature.stream.running_bank import (
+    DAY,
+    DST,
+    SRC,
+    TIME,
+    RunningBank,
+    sample_share,
+)
 
 
 def create_phantoms(rows):
@@ -82,4 +89,17 @@ def test_first_scheduled_payments_to_new_payees_are_no_incident(tmp_path):
     bank = RunningBank(tmp_path)
     bank.run_steps(6)
     bank.run_steps(24, lambda rows: pl.concat([rows, create_phantoms(rows)]))
+    assert bank.describe_incidents() == []
+
+
+def test_large_batch_with_a_later_value_date_does_not_advance_the_feed(tmp_path):
+    def add_batch(rows):
+        debits = rows.filter(SRC % 2 == 0).with_columns(TIME + 3 * 3600)
+        copies = [debits.with_columns(TIME + 90 * n, pl.col("amount") + n) for n in range(1, 41)]
+        return pl.concat([rows, *copies])
+
+    bank = RunningBank(tmp_path)
+    bank.run_steps(6)
+    bank.run_steps(1, add_batch)
+    bank.run_steps(12)
     assert bank.describe_incidents() == []

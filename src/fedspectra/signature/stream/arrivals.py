@@ -142,6 +142,8 @@ class Arrivals(msgspec.Struct, kw_only=True):
             punctual = recent[np.abs(recent - self.end - delay) <= 2 * SLOT_SECONDS]
             if len(punctual) and punctual[-1] > max([self.end, *ends]) + LATE_SECONDS:
                 ends = [float(punctual[-1])]
+            elif ends and _precedes_future_batch(punctual, recent):
+                ends = [min(ends[-1], float(punctual[-1]))]
             future = recent[recent > max([self.end, *ends])]
             is_candidate = len(future) == len(recent)
             self.unconfirmed_end = find_extent(future)[1] if is_candidate else None
@@ -265,6 +267,15 @@ class Arrivals(msgspec.Struct, kw_only=True):
             self.batches += [Batch(self.end), Batch(end, start=end)]
             self.end = self.last_start = end
             self.late_count, self.due_at = 0, None
+
+
+def _precedes_future_batch(punctual: Float64Array, times: Float64Array) -> bool:
+    """Return whether a gap parts the `punctual` ones of a delivery's sorted `times` from rows that
+    are dated far ahead, as a batch of direct debits is at its settlement."""
+    if len(punctual) < _MIN_CLOCK_ROW_COUNT or times[-1] <= punctual[-1]:
+        return False
+    leads = times[times > punctual[-1]] - punctual[-1]
+    return bool(leads[0] > SLOT_SECONDS and leads[len(leads) // 2] > LATE_SECONDS)
 
 
 def _estimate_start(times: Float64Array) -> float:
