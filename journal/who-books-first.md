@@ -37,8 +37,42 @@ A round's mean CPU time at the busiest bank rose from 13 to 17 ms, on a loaded m
 ## Unused seeds
 One run of 0ce28a54 with the whole detector, on the seeds 101 to 103 of the same `clearing_network`: 18 of 19 faults caught, and **3 false alarms in 152 bank-days, or 7.9 per 400.**
 The target of 2 is missed, though the sample is small. None was `unmatched_rows`. All were `unrecorded_rows` in seed 103: bank_000 at the steps 44 and 507, and bank_018 at 240.
-Release 0.4 was run on seed 103 alone. It had one false `unmatched_rows` there and none of these three, so **the changes above cause them,** in a way that is not diagnosed.
+Release 0.4 was run on seed 103 alone. It had one false `unmatched_rows` there and none of these three, so **the changes above cause them,** as the next section shows.
 Matching alone, without the banks' incidents, does not raise the first.
+
+## Unknown collectors
+The seeds 103 to 112 then had 28 false alarms in 563 bank-days, or 20 per 400, and 37 of 48 faults caught. Release 0.4 had 44, and 40 caught. For each alarm of matching, the
+unmatched rows were looked up in the counterparty's table.
+
+| Alarms | Cause | Change |
+|---|---|---|
+| 15 `unrecorded_rows` | The peers' unknown collectors, for which the payer's bank had no allowance | [Both sides expect them](bugs/bug-unknown-collectors-flag-payers.md) |
+| 3 `unmatched_rows` | The bank's own, at 2 to 5 times its estimate | The same |
+| 3 `unrecorded_rows` at the start | Pending direct debits in a history with the originators' timestamps | The same |
+| 1 `unmatched_rows` at the start | The history's oldest day | The same |
+| 3 `silent_channels` | A batch with a later value date | [It waits](bugs/bug-value-dated-batch-advances-feed.md) |
+| 2 `missing_rows`, 1 `new_pairs` | Not diagnosed | None |
+
+Accounts separate little in this traffic: at seven banks, 3% to 14% of the credits of accounts without any record came first, and 3% to 31% at those with a few prompt ones. A share per
+account's record was therefore not built. At 40M accounts, a cell of the table has 40 accounts anyway.
+
+The tolerance is a factor on a peak day's unknown collections, in single rows and in bulk. These are tuning seeds, with matching alone and one run each. The rows with
+other factors than 1.2 and 2.4 were judged in every third round of that run, with its peers' statuses.
+
+| `clearing_network:103-117` | False alarms in 843 bank-days | Caught of 74 | Caught of 48 together with the other tests, on 103-112 |
+|---|---|---|---|
+| Before | 28 | 22 | 37 |
+| 1.2 and 2.4, against the prompt credits within 3 hours | 1 | 13 | 36 |
+| 1.2 and 1.2 | 1 | 13 | 36 |
+| 0.8 and 3.2 | 1 | 18 | 37 |
+| 1.2 and 2.4, within 12 hours | 0 | 10 | 36 |
+| 0.9 and 3.2, within 12 hours | 1 | 12 | 36 |
+
+On ten of those seeds, 2 and 5 caught 5 of 50 faults, and 0.4 and 1 caught 16 with ten more false alarms. The choice is 0.9 and 3.0. With all changes, matching alone caught 10 of 13 faults
+for 11 without direct debits (seeds 22 to 24), 14 of 39 for 15 on the patched `mixed_rails:1-3`, 12 of 18 for 11 on the patched `wide_network:1`, and the same 8 on `instant_rail:1`, all at a scale of 0.5
+but the first. None had a false alarm. Seed 21 has one with and without the changes, at a small bank whose rows came up to 21 hours late.
+
+Not built: full evidence from the credits that a settlement has passed. It would find weak faults a day late, and flag collectors whose lead is longer than the others'.
 
 ## What failed, and wrong guesses
 - **Letting old credits match exposed the test of the history.** Its usual share had included each weekend's expired direct debits, and so had excused the pending ones by accident.
@@ -49,7 +83,7 @@ Matching alone, without the banks' incidents, does not raise the first.
 
 - **A peer that posts all its debits every 4 hours** made collectors of ordinary accounts, and hid phantoms. A reviewer found that. Such a pair now has a long lag instead: a posting's credits
   lead only if later ones of the pair have overtaken them. `mixed_rails` stayed at 0 and 4.
-- **Invented credits of three accounts** were never flagged, where 0.4 took 4 parts. At a bank without direct debits they now count after 3 hours. At the others they are still missed.
+- **Invented credits of three accounts** were never flagged, where 0.4 took 4 parts. They now count after 3 hours, or [after the bank's next settlement](bugs/bug-phantom-credits-pass-for-collectors.md).
 
 ## Cost and open work
 Both faults that `mixed_rails` lost began in the history, at 5% and 10%, which pending direct debits can explain. A replay of the same accounts is flagged later: 10 steps for 1.

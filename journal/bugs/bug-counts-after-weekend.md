@@ -12,6 +12,7 @@ last two, it flagged 7 of 8.
 `missing_rows` is unchanged.
 
 **Cost.** A fault that recurs at the same time of day, and was not flagged before, is tolerated by those three statistics. Recall on streams was not measured again.
-A routine that none of the four days had is still flagged.
+A routine that none of the four days had is still flagged. Its counts equal those of a fault in those hours, so no test of counts can flag only one of the two:
+the test below requires the incident for that input.
 
 **Test.** `tests/reconciliation/test_banking_days.py`

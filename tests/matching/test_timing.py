@@ -148,7 +148,7 @@ def test_peer_that_posts_its_debits_every_four_hours_is_healthy_and_hides_no_fau
     [
         80,
         pytest.param(
-            50, marks=pytest.mark.xfail(reason="a new collector's look alike", strict=True)
+            50, marks=pytest.mark.xfail(reason="new collectors have the same rows", strict=True)
         ),
     ],
 )
@@ -159,3 +159,21 @@ def test_phantom_credits_of_three_accounts_are_flagged(last_step):
     changes = {"banka": add_phantoms(0.5, select_accounts)}
     consortium = create_consortium(changes, create_payments(6, 100, last_step))
     assert consortium.run_steps(last_step).get_incidents()
+
+
+@pytest.mark.parametrize("paused_banks", [BANK_IDS[:1], BANK_IDS[1:]], ids=["prompt", "late"])
+def test_pause_of_the_exports_keeps_the_lag_of_a_prompt_bank_and_its_late_peers(paused_banks):
+    def change_rows(name, rows):
+        step = (TRUE_STEP + 8 * (name != "banka")).clip(0)
+        is_paused = step.is_between(10, 29) & (name in paused_banks)
+        return rows.with_columns(step=pl.when(is_paused).then(30).otherwise(step))
+
+    changes = {name: lambda rows, name=name: change_rows(name, rows) for name in BANK_IDS}
+    assert not create_consortium(changes, create_payments(5, 150, 55)).run_steps(55).get_incidents()
+
+
+def test_weak_faults_of_two_counterparties_flag_no_hub():
+    is_spoke = (pl.col("src_bank") == "banka") | (pl.col("dst_bank") == "banka")
+    payments = create_payments(6, 600, 60).filter(is_spoke | (pl.col("end_to_end_id") % 50 == 0))
+    changes = dict.fromkeys(BANK_IDS[1:3], drop_rows(0.06, 10, 60))
+    assert "banka" not in create_consortium(changes, payments).run_steps(60).get_incidents()

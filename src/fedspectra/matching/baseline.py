@@ -51,6 +51,8 @@ class Baseline(NamedTuple):
     one debit, and on a payday those are most of its payments."""
     usual_credits: float
     """The peers' credits per slot on a busy day, without bulk rows."""
+    peak_credits: NDArray[np.float64]
+    """By holder: the same with bulk rows."""
 
 
 def compute_baseline(counts: NDArray[np.float64], parameters: Parameters) -> Baseline:
@@ -86,4 +88,5 @@ def compute_baseline(counts: NDArray[np.float64], parameters: Parameters) -> Bas
     single, bulk = (failures + np.sqrt(failures) * (1, -1)) / (credits + prior)
     job_share = np.clip(parameters.job_tolerance * (bulk - 1.5 * single), 0, 1)
     usual_credits = float(counts[:, -1, PEER, CREDIT, 0].sum()) / SLOTS_PER_DAY
-    return Baseline(shares.clip(max=1), exponents, float(job_share), usual_credits)
+    peak_credits = counts[:, -1, :, CREDIT].sum(axis=(0, 2)) / SLOTS_PER_DAY
+    return Baseline(shares.clip(max=1), exponents, float(job_share), usual_credits, peak_credits)

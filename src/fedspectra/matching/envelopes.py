@@ -38,6 +38,8 @@ class Status(msgspec.Struct, frozen=True, array_like=True):
     episodes: Annotated[tuple[Episode, ...], Meta(max_length=MAX_EPISODE_COUNT)]
     checkpoint: _Count = 0
     """The end of the rows that the sender has sent with this status: see `Checkpoints`."""
+    leading_code: Annotated[int, Meta(ge=0, lt=CODE_COUNT)] = 0
+    """The code of the sender's `CollectorTable.compute_leading_share`."""
 
     def __post_init__(self) -> None:
         if max(self.shares) >= CODE_COUNT:

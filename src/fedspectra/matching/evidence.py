@@ -159,3 +159,18 @@ def sum_excess(
                 row["share_code"], row["limit_code"], int(row["state"] == UNMATCHED)
             ]
     return sums
+
+
+def is_refuted(
+    counts: NDArray[np.float64],
+    excess: NDArray[np.float64],
+    ratios: NDArray[np.float64],
+    parameters: Parameters,
+) -> bool:
+    """Return whether the results of `sum_excess` show faults of two peers, not one of this bank.
+
+    A peer cannot report a fault that is too weak for its own evidence.
+    """
+    others, worst = np.split(np.argsort(ratios), [-2])
+    is_lost = excess[worst].sum() > parameters.lost_pair_share * counts[worst].sum()
+    return bool(ratios[others].sum() < -parameters.refuting_level and not is_lost)

@@ -56,8 +56,8 @@ class Expectations(NamedTuple):
     """See `PairLags.compute_late_shares`."""
     lags: NDArray[np.int64]
     """See `PairLags.lags`."""
-    leading_share: float
-    """See `CollectorTable.leading_share`."""
+    leading_shares: NDArray[np.float64]
+    """By [holder, peer]: that bank's `CollectorTable.compute_leading_share`."""
     peer_slots: NDArray[np.int64]
     peer_watermarks: NDArray[np.int64]
     peer_shares: NDArray[np.uint8]
@@ -81,12 +81,14 @@ class _Group(NamedTuple):
     """The rate of the peer's own episode."""
     leading_share: float
     """The share of the credits that belong to collectors which are not known yet."""
+    leading_factor: float
+    """By how much that share is higher among the credits that did not come in batches."""
 
 
 @compile_kernel
 def rate_rows(rows: Records, expectations: Expectations, parameters: Parameters) -> None:
     """Set the `series`, the `share_code` and the `limit_code` of `rows`."""
-    batch_shares, volume_factors = _describe_slots(rows, expectations)
+    batch_shares, volume_factors, leading_factors = _describe_slots(rows, expectations, parameters)
     peer_credits, stop = np.zeros((WINDOW_SLOTS, 2, 2)), 0
     backlog_age = np.append(0, np.flatnonzero(~expectations.is_due))[-1]
     while stop < len(rows):
@@ -111,8 +113,8 @@ def rate_rows(rows: Records, expectations: Expectations, parameters: Parameters)
         early_share = parameters.leading_share * (due_age < parameters.leading_slots)
         if holder == PEER and due_age < backlog_age:
             early_share = 1.0  # The debits of a batch are older, and so can be in the backlog.
-        leading_share = expectations.leading_share * (holder == OWN)
-        group = _Group(early_share, batch_share, factor, late, in_flight, excess, leading_share)
+        leading = expectations.leading_shares[holder, peer], leading_factors[holder, age]
+        group = _Group(early_share, batch_share, factor, late, in_flight, excess, *leading)
         rated_kind, series, share_code, limit_code = -1, NO_SERIES, 0, 0
         for index in range(start, stop):
             row = rows[index]
@@ -150,11 +152,18 @@ def _rate_row(
         series = NO_SERIES if holder == OWN else DEBIT
         return series, share, 1 - (1 - share) ** parameters.debit_tolerance
     exponent = baseline.exponents[holder, is_bulk] * (1.0 if is_bulk else group.volume_factor)
-    limit = 1 - (1 - share) ** exponent + parameters.late_tolerance * (group.late + group.excess)
+    # The late shares include the direct debits that have matched.
+    leading = group.leading_share * group.leading_factor * parameters.leading_tolerances[is_bulk]
+    leading = min(leading, 1.0) * (1 - group.batch_share)
+    limit = 1 - (1 - share) ** exponent + parameters.late_tolerance * group.excess
+    limit += max(parameters.late_tolerance * group.late, leading)
     limit += group.early_share * (1.0 if is_bulk else max(group.batch_share - _HELD_SHARE, 0.0))
-    limit += group.leading_share * parameters.leading_tolerances[is_bulk]
     is_batch = holder == PEER and group.batch_share > parameters.batch_share
-    return BATCH if is_batch else CREDIT, share + group.late + group.leading_share, limit
+    return (
+        BATCH if is_batch else CREDIT,
+        share + max(group.late, min(group.leading_share, leading)),
+        limit,
+    )
 
 
 @compile_inline_kernel
@@ -209,29 +218,48 @@ def _get_excess(row: np.void, expectations: Expectations) -> float:
 
 @compile_kernel
 def _describe_slots(
-    rows: Records, expectations: Expectations
-) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
-    """Return the `batch_share` and the `volume_factor` of all peers' rows, by [holder, age].
+    rows: Records, expectations: Expectations, parameters: Parameters
+) -> tuple[NDArray[np.float64], NDArray[np.float64], NDArray[np.float64]]:
+    """Return the `batch_share`, the `volume_factor` and the `leading_factor` of all peers' rows, by
+    [holder, age].
 
     The payments of a sponsored institution never match, and keep coming while the bank pays little.
+    So do direct debits.
     """
     matched_counts, batch_counts = np.zeros((2, WINDOW_SLOTS)), np.zeros((2, WINDOW_SLOTS))
-    single_counts, oldest_age = np.zeros(WINDOW_SLOTS), 0
+    single_counts, prompt_counts = np.zeros((2, WINDOW_SLOTS)), np.zeros((2, WINDOW_SLOTS))
+    oldest_age, baseline = 0, expectations.baseline
     for row in rows:
         age, holder = expectations.slot - row["slot"], row["holder"]
         if age < WINDOW_SLOTS and row["direction"] == CREDIT:
+            is_batch = _is_batch_credit(row, expectations.export_gaps[age], expectations.lags)
             matched_counts[holder, age] += _is_matched_credit(row)
-            batch_counts[holder, age] += _is_batch_credit(
-                row, expectations.export_gaps[age], expectations.lags
-            )
-            single_counts[age] += holder == PEER and not row["is_bulk"]
+            batch_counts[holder, age] += is_batch
+            single_counts[holder, age] += not row["is_bulk"]
+            prompt_counts[holder, age] += not (row["is_bulk"] or row["is_repeat"] or is_batch)
             oldest_age = max(oldest_age, age)
-    factors, usual_count = np.ones((2, WINDOW_SLOTS)), expectations.baseline.usual_credits
-    for age in range(oldest_age + 1):
-        start, stop = max(age - _NEARBY_SLOTS, 0), min(age + _NEARBY_SLOTS, oldest_age) + 1
-        count = single_counts[start:stop].sum()
-        factors[PEER, age] = max(usual_count * (stop - start) / (count + 1), 1.0)
-    return batch_counts / (matched_counts + 1), factors
+    factors, leading_factors = np.ones((2, WINDOW_SLOTS)), np.ones((2, WINDOW_SLOTS))
+    ages = slice(0, oldest_age + 1)
+    factors[PEER, ages] = _compute_factors(
+        single_counts[PEER, ages], baseline.usual_credits, _NEARBY_SLOTS
+    )
+    for holder in range(2):
+        leading_factors[holder, ages] = _compute_factors(
+            prompt_counts[holder, ages], baseline.peak_credits[holder], parameters.leading_radius
+        )
+    return batch_counts / (matched_counts + 1), factors, leading_factors
+
+
+@compile_kernel
+def _compute_factors(
+    counts: NDArray[np.float64], usual_count: float, radius: int
+) -> NDArray[np.float64]:
+    """Return `usual_count` over the mean of `counts` within `radius` of each index, at least 1."""
+    factors = np.ones(len(counts))
+    for index in range(len(counts)):
+        nearby = counts[max(index - radius, 0) : index + radius + 1]
+        factors[index] = max(usual_count * len(nearby) / (nearby.sum() + 1), 1.0)
+    return factors
 
 
 @compile_kernel

@@ -44,6 +44,12 @@ _MIN_MATCHED_SHARE = 0.35
 _MIN_INSTANT_SLOT_COUNT, _MIN_INSTANT_SHARE = 8, 0.1
 """A pair's offset must be that of the matches in so many slots, and of this share of all."""
 _OFFSET_SPREAD_SLOTS = 3
+_PAIR_CREDITS, _MIN_DATED_SHARE = 100, 0.25
+"""A pair with that many credits has half of the full weight in the usual share of leading ones, and
+a pair shows its direct debits if it has this much of that share."""
+_MIN_IN_FLIGHT_SHARE, _HIDDEN_LEADING_SHARE = 0.05, 0.3
+"""With that share of its debits in flight, a bank clears in batches. If its timestamps hide that,
+this share of the peers' credits is assumed to be direct debits."""
 _REFERENCE_PENALTY = 0.03
 """References must match by this much more than accounts, since they miss a wrong account."""
 
@@ -125,12 +131,11 @@ def learn_collectors(
     timed = [i for i in pairs.values() if i.offset is not None and not i.posting_lags[OWN]]
     matches = np.concatenate([NO_MATCHES, *(each.matches for each in timed)])
     offsets = np.repeat([each.offset or 0 for each in timed], [len(i.matches) for i in timed])
-    is_leading = matches["peer_slot"] - matches["own_slot"] > offsets + PROMPT_SLOTS
-    indices = np.flatnonzero(matches["own_direction"] == CREDIT)
-    indices = indices[np.argsort(matches["own_slot"][indices], kind="stable")]
-    ages = slot - matches["own_slot"][indices].astype(np.float64)
-    ages[ages < SLOTS_PER_DAY] = np.inf  # Their collections have not matched yet.
-    collectors.add_credits(matches["account"][indices], is_leading[indices], ages, slot)
+    matches["peer_slot"] -= offsets.astype(np.int32)
+    min_peer_share = _HIDDEN_LEADING_SHARE * _has_originator_times(timed, matches)
+    matches = _select_dated_credits(matches)
+    collectors.add_credits(matches, matches["peer_slot"] > matches["own_slot"] + PROMPT_SLOTS, slot)
+    leading_share = collectors.compute_leading_share()
     results = {}
     for peer, pair in pairs.items():
         rows = pair.rows
@@ -141,10 +146,41 @@ def learn_collectors(
         if pair.offset is not None:
             debits = pair.matches[pair.matches["own_direction"] == DEBIT]
             leads = debits["own_slot"] - debits["peer_slot"] + pair.offset
-            peer_share = float((leads > END_MARGIN_SLOTS).sum() / (len(leads) + 1))
-            pair = pair._replace(leading_shares=(collectors.leading_share, peer_share))
+            # A weekend has no batch credits, which follow their debits.
+            peer_share = (leads > END_MARGIN_SLOTS).sum() / ((leads >= -PROMPT_SLOTS).sum() + 1)
+            pair = pair._replace(
+                leading_shares=(leading_share, max(float(peer_share), min_peer_share))
+            )
         results[peer] = pair
     return results
+
+
+def _has_originator_times(pairs: Sequence[PairHistory], matches: Records) -> bool:
+    """Return whether the bank's debits clear in batches, but its credits show no such delay.
+
+    It then gives a row the originator's timestamp, which hides a direct debit's lead. If its peers
+    do so too, only the latest day of `pairs` shows debits in flight, and `matches` do not.
+    """
+    directions, delays = matches["own_direction"], matches["peer_slot"] - matches["own_slot"]
+    is_batch = np.where(directions == DEBIT, delays, -delays) > PROMPT_SLOTS
+    batch_shares = np.bincount(directions, is_batch, 2) / (np.bincount(directions, None, 2) + 1)
+    latest = sum((each.counts[0, :, OWN].sum(axis=2) for each in pairs), np.zeros((4, 2)))
+    failed_shares = latest[FAILED_ROWS] / (latest[ALL_ROWS] + 1)
+    in_flight = max(batch_shares[DEBIT], failed_shares[DEBIT] - failed_shares[CREDIT])
+    return bool(in_flight > max(_MIN_IN_FLIGHT_SHARE, batch_shares[CREDIT] / _MIN_DATED_SHARE))
+
+
+def _select_dated_credits(matches: Records) -> Records:
+    """Return the own credits of `matches`, without the peers at which far too few come first.
+
+    Those give a direct debit the collector's timestamp, so their history hides its lead.
+    """
+    matches = matches[matches["own_direction"] == CREDIT]
+    counts = np.bincount(matches["peer"])
+    is_leading = matches["peer_slot"] > matches["own_slot"] + PROMPT_SLOTS
+    leading_counts, weights = np.bincount(matches["peer"], is_leading), 1 / (counts + _PAIR_CREDITS)
+    expected = counts * (weights @ leading_counts) / (weights @ counts + 1e-9)
+    return np.asarray(matches[(leading_counts + 2 > _MIN_DATED_SHARE * expected)[matches["peer"]]])
 
 
 def _find_lags(pair: PairHistory) -> tuple[int, int]:

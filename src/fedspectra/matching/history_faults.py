@@ -68,7 +68,7 @@ def _search_pairs(
         lasting_rate *= max(_FULL_PEER_COUNT / len(pairs), 1) ** 2
     if not is_accepted and len(pairs) >= _MIN_LASTING_PEER_COUNT and len(days) > _MIN_EARLIER_DAYS:
         medians = np.median(shares, axis=0)
-        lowest = np.minimum(bound_shares(slice(1, None), -deviation), medians)
+        lowest = np.minimum(bound_shares(slice(1, -1), -deviation), medians)
         # Debits in flight raise the latest days, and fees the credits of all days.
         oldest = bound_shares(slice(-_MIN_EARLIER_DAYS, None), 2)
         lowest = np.minimum(lowest, 1.5 * np.minimum(latest, oldest))

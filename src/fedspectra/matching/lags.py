@@ -52,6 +52,7 @@ class PairLags:
         matches: Records,
         is_collector: BoolArray,
         watermarks: NDArray[np.int64],
+        export_gaps: NDArray[np.float64],
     ) -> BoolArray:
         """Record that the ledger of `rows` got `added`, which resulted in `matches`.
 
@@ -61,11 +62,14 @@ class PairLags:
         Args:
             is_collector: By match: whether its own row's account is a known collector.
             watermarks: By [holder, peer]: that of the other bank, before `added`.
+            export_gaps: By match: the slots between its own row's export and the previous one.
         """
         _count_late_credits(
             rows, added, matches, watermarks[OWN] - self.lags[OWN], self._late_counts
         )
-        is_leading = _add_samples(rows, matches, is_collector, watermarks, self._samples, self.lags)
+        is_leading = _add_samples(
+            rows, matches, is_collector, watermarks, export_gaps, self._samples, self.lags
+        )
         peers, slots = matches["peer"], matches["own_slot"]
         is_overtaken = slots + PROMPT_SLOTS < self._matched_slots[peers]
         is_credit = matches["own_direction"] == CREDIT
@@ -102,10 +106,15 @@ def _add_samples(
     matches: Records,
     is_collector: BoolArray,
     watermarks: NDArray[np.int64],
+    export_gaps: NDArray[np.float64],
     samples: NDArray[np.int64],
     lags: NDArray[np.int64],
 ) -> BoolArray:
-    """The loop of `PairLags.record_matches`, which updates `samples` and `lags`."""
+    """The loop of `PairLags.record_matches`, which updates `samples` and `lags`.
+
+    After a pause of either bank, a match only bounds the lag. Its sample is then the value within
+    those bounds that is nearest to the present lag.
+    """
     is_leading, keys, key_count = (
         np.zeros(len(matches), np.bool_),
         np.empty(len(matches), np.int64),
@@ -121,7 +130,12 @@ def _add_samples(
         # Batch credits follow their debits, and collections precede them, whatever the lag is.
         is_collection = is_collector[index] if holder == OWN else False
         if -PROMPT_SLOTS <= lead < WINDOW_SLOTS and not (is_repeat or is_collection):
-            keys[key_count] = (np.int64(peer) * 2 + holder) << 32 | lateness
+            is_stale = watermarks[holder, peer] < credit_slot - _MARGIN_SLOTS
+            upper_bound = lead if is_stale else lateness
+            upper_bound += (int(export_gaps[index]) - 1) * (holder == OWN)
+            lag = lags[holder, peer] - _MARGIN_SLOTS * (lags[holder, peer] > _MARGIN_SLOTS)
+            sample = max(lateness, min(lag, upper_bound))
+            keys[key_count] = (np.int64(peer) * 2 + holder) << 32 | sample
             key_count += 1
     keys, stop = np.sort(keys[:key_count]), 0
     while stop < key_count:

@@ -17,6 +17,7 @@ from fedspectra.matching.evidence import (
     FAULT_RATES,
     build_ratio_table,
     find_rate_index,
+    is_refuted,
     sum_excess,
     sum_ratios,
 )
@@ -99,6 +100,7 @@ class Matcher:
         self._peer_slots, self._peer_watermarks = np.zeros(1, np.int64), np.zeros(1, np.int64)
         self._peer_shares = np.zeros((1, *SHARES_SHAPE), np.uint8)
         self._shares = np.full(SHARES_SHAPE, CODE_COUNT - 1, np.uint8).tobytes()
+        self._peer_leading_codes = np.zeros(1, np.uint8)
         self._peer_episodes = np.zeros((1, MAX_EPISODE_COUNT), EPISODE)
         self._episodes: tuple[Episode, ...] = ()
         """With `_shares`: what `assess_rows` has found in `_assessed_slot`."""
@@ -143,6 +145,7 @@ class Matcher:
         self._peer_slots = _extend_array(self._peer_slots, peer_count)
         self._peer_watermarks = _extend_array(self._peer_watermarks, peer_count)
         self._peer_shares = _extend_array(self._peer_shares, peer_count)
+        self._peer_leading_codes = _extend_array(self._peer_leading_codes, peer_count)
         unmatched_rows = np.concatenate([each.unmatched_rows for each in pairs.values()])
         self._ledger.replace_peers(list(pairs), unmatched_rows, slot)
         if unjudged_pairs := [each for each in pairs.values() if len(each.rows)]:
@@ -212,6 +215,7 @@ class Matcher:
             self._peer_watermarks[peers] = [min(each.watermark, slot) for each in values]
             shares = np.frombuffer(b"".join(each.shares for each in values), np.uint8)
             self._peer_shares[peers] = shares.reshape(-1, *SHARES_SHAPE)
+            self._peer_leading_codes[peers] = [each.leading_code for each in values]
             self._peer_episodes["rate"][peers] = 0
             for peer, status in statuses.items():
                 for index, (holder, first_age, last_age, rate) in enumerate(status.episodes):
@@ -225,16 +229,14 @@ class Matcher:
         is_retracted = matches["is_retracted"] > 0
         retracted, matches = matches[is_retracted], matches[~is_retracted]
         self._progress.record_rows(slot, self._ledger.rows, rows, matches)
-        collectors, accounts = self._collectors, matches["account"]
+        collectors = self._collectors
+        is_collector = collectors.find_collectors(matches["account"])
+        gaps = self._progress.export_gaps[np.minimum(slot - matches["own_slot"], WINDOW_SLOTS - 1)]
         is_leading = self._lags.record_matches(
-            self._ledger.rows, rows, matches, collectors.find_collectors(accounts), watermarks
+            self._ledger.rows, rows, matches, is_collector, watermarks, gaps
         )
-        is_credit = matches["own_direction"] == CREDIT
-        ages = np.zeros(np.count_nonzero(is_credit))
-        collectors.add_credits(accounts[is_credit], is_leading[is_credit], ages, slot)
-        is_credit = retracted["own_direction"] == CREDIT
-        is_credit &= retracted["own_slot"] < retracted["peer_slot"]
-        collectors.retract_credits(retracted["account"][is_credit])
+        collectors.add_credits(matches, is_leading, slot)
+        collectors.retract_credits(retracted)
 
     def _record_late_matches(self, matches: Records, offset: int) -> None:
         while self._late_matches and self._late_matches[0][0] <= self._slot - _RELEASE_SLOTS:
@@ -264,7 +266,9 @@ class Matcher:
             for holder, first_age, last_age, rate_index in episodes
             if last_age < WINDOW_SLOTS
         )
-        return Status(slot, self._progress.predict_watermark(slot), self._shares, recent)
+        watermark = self._progress.predict_watermark(slot)
+        code = round(self._collectors.compute_leading_share() ** 0.5 * (CODE_COUNT - 1))
+        return Status(slot, watermark, self._shares, recent, leading_code=code)
 
     def assess_rows(self) -> dict[int, Fault | None]:
         """Return the fault that each holder's rows show.
@@ -275,6 +279,8 @@ class Matcher:
         progress, rows, parameters = self._progress, self._ledger.rows, self._parameters
         slot, late_shares = self._slot, progress.compute_late_shares()
         watermarks = self._peer_watermarks - self._lags.lags[OWN]
+        leading_shares = np.tile((self._peer_leading_codes / (CODE_COUNT - 1)) ** 2, (2, 1))
+        leading_shares[OWN] = self._collectors.compute_leading_share()
         expectations = Expectations(
             slot,
             self._baseline,
@@ -284,7 +290,7 @@ class Matcher:
             late_shares,
             self._lags.compute_late_shares(),
             self._lags.lags,
-            self._collectors.leading_share,
+            leading_shares,
             self._peer_slots,
             watermarks,
             pool_shares(self._peer_shares, self._peer_slots > 0),
@@ -292,7 +298,8 @@ class Matcher:
         )
         rate_rows(rows, expectations, parameters)
         has_fault = self._states[OWN].is_open or self._states[OWN].known_fault is not None
-        exclude_collections(rows, self._collectors.counts, has_fault)
+        settled_slot = self._collectors.find_settled_slot()
+        exclude_collections(rows, self._collectors.counts, settled_slot, has_fault)
         episodes = find_episodes(rows, slot, len(self._counts), self._ratio_table, parameters)
         self._assessed_slot, self._episodes = slot, tuple(episodes)
         shares = encode_shares(rows, slot, watermarks, late_shares[CREDIT])
@@ -361,6 +368,8 @@ class Matcher:
             fault = Fault(float(np.clip(rate, FAULT_RATES[0], 1)), alarm.age, alarm.direction)
             if known and alarm.age >= known.get_age(slot):
                 fault = fault._replace(age=slot - known.onset)
+            elif not state.is_open and is_refuted(counts, excess, evidence, parameters):
+                alarm, fault = Alarm(), None
             else:
                 ratios = self._sum_ratios(expectations, int(evidence.argmax()))
                 ratios, others_weight = ratios[holder], weight * parameters.single_peer_factor

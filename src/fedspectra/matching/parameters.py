@@ -19,8 +19,10 @@ class Parameters(NamedTuple):
     leading_slots: int = 36
     leading_share: float = 0.6
     """Up to this share of a posting's credits can precede their debits, by `leading_slots`."""
-    leading_tolerances: tuple[float, float] = (2.0, 5.0)
-    """The factor by which the share of new collectors can rise: in single rows, and in bulk."""
+    leading_tolerances: tuple[float, float] = (0.9, 3.0)
+    """The factor on a peak day's credits of unknown collectors: in single rows, and in bulk."""
+    leading_radius: int = 36
+    """Those credits are compared with the others within so many slots."""
     batch_share: float = 0.25
     """A peer's credits of one slot are a batch if this share of their debits is older."""
     job_tolerance: float = 5.0
@@ -65,6 +67,10 @@ class Parameters(NamedTuple):
     alarm_level: float = 11.0
     single_peer_factor: float = 1.8
     """The evidence without the most discordant peer must reach `alarm_level` over this."""
+    refuting_level: float = 5.0
+    lost_pair_share: float = 0.5
+    """No alarm opens with that evidence against it from all but the two most discordant peers,
+    unless this share of their rows is unmatched, as after the loss of a partition."""
     open_level_factor: float = 0.6
     """Multiplies `alarm_level` while there is an alarm, so that a weak one does not flap."""
     return_slots: int = 36

@@ -1,0 +1,76 @@
+"""A direct debit's credit precedes its debit by up to a day, also at an unknown collector."""
+
+import polars as pl
+import pytest
+
+from benchmarks.matching.network import START_TIME
+from tests.support.matching import (
+    BANK_IDS,
+    Consortium,
+    create_payments,
+    drop_rows,
+    select_faulty,
+)
+
+TIME, REFERENCE = pl.col("timestamp"), pl.col("end_to_end_id")
+TRUE_STEP = ((TIME - START_TIME) // 300 + 1).cast(pl.Int64)
+
+
+def book_at_settlement(name, is_collection, settlement_step, has_originator_times=False):
+    """Return the change of bank `name`, which pays `is_collection` daily in `settlement_step`."""
+    step = (TRUE_STEP - settlement_step + 300) // 288 * 288 + settlement_step
+    is_debit = is_collection & (pl.col("src_bank") == name)
+    time = TIME if has_originator_times else START_TIME + 300 * step - 1
+    return lambda rows: rows.with_columns(
+        step=pl.when(is_debit).then(step.clip(0)).otherwise("step"),
+        timestamp=pl.when(is_debit).then(time).otherwise(TIME),
+    )
+
+
+@pytest.mark.parametrize("has_fault", [False, True])
+def test_rare_collectors_flag_no_payer_and_hide_no_drop(has_fault):
+    is_collection = pl.col("dst_bank").is_in(BANK_IDS[:3]) & (REFERENCE % 8 == 0)
+    payments = create_payments(6, 200, 50).with_columns(
+        dst=pl.when(is_collection)
+        .then(pl.col("dst") // 10**6 * 10**6 + 5000 + REFERENCE % 99_991)
+        .otherwise("dst")
+    )
+    changes = {name: book_at_settlement(name, is_collection, -10) for name in BANK_IDS}
+    book = changes["bankf"]
+    changes["bankf"] = lambda rows: drop_rows(0.3 * has_fault, 25, 50)(book(rows))
+    incidents = Consortium(changes, payments).run_steps(50).get_incidents()
+    assert list(incidents) == ["bankf"] * has_fault
+
+
+def test_originator_timestamps_turn_no_pending_direct_debits_into_a_fault_of_the_history():
+    is_collection, is_batch = REFERENCE % 5 == 0, REFERENCE % 5 == 1
+    changes = {
+        name: book_at_settlement(name, is_collection, 20, name == "banka") for name in BANK_IDS
+    }
+
+    def delay_credits(name, rows):
+        swapped = rows.rename({"src_bank": "dst_bank", "dst_bank": "src_bank"})
+        booked = book_at_settlement(name, is_batch, 20, name == "banka")(swapped)
+        return changes[name](booked.rename({"src_bank": "dst_bank", "dst_bank": "src_bank"}))
+
+    consortium = Consortium(
+        {name: lambda rows, name=name: delay_credits(name, rows) for name in BANK_IDS},
+        create_payments(7, 40, 10, history_step_count=6 * 288),
+    )
+    assert not consortium.run_steps(10).get_incidents()
+
+
+def test_phantom_credits_of_three_accounts_are_flagged_once_a_settlement_has_passed_them():
+    is_collection = (pl.col("dst_bank") == "banka") & (REFERENCE % 5 == 0)
+    payments = create_payments(6, 100, 110).with_columns(
+        dst=pl.when(is_collection).then(10 + REFERENCE // 5 % 4).otherwise("dst")
+    )
+
+    def add_phantoms(rows):
+        added = rows.filter(select_faulty(0.5, 5, 110), dst_bank="banka")
+        return pl.concat([rows, added.with_columns(dst=REFERENCE // 7 % 3)])
+
+    changes = {name: book_at_settlement(name, is_collection, 100) for name in BANK_IDS}
+    consortium = Consortium(changes | {"banka": add_phantoms}, payments)
+    assert not consortium.run_steps(99).get_incidents()
+    assert list(consortium.run_steps(110).get_incidents()) == ["banka"]
