@@ -55,11 +55,16 @@ class Directives(msgspec.Struct, frozen=True, kw_only=True):
         }
         return Directives(
             erasures=tuple(sorted(map(compact_erasure, erasures.values()))),
-            pin=max(self.pin, other.pin, key=lambda pin: pin.changed_at),
+            pin=max(self.pin, other.pin, key=_get_pin_order),
             is_shared=self.is_shared or other.is_shared,
             has_standby=self.has_standby or other.has_standby,
             conflict_count=max(self.conflict_count, other.conflict_count),
         )
+
+    def remove_later_fields(self) -> "Directives":
+        """Return what a client of release 0.4 keeps of these directives."""
+        erasures = (Erasure(each.erased_at, each.keys, each.loose_keys) for each in self.erasures)
+        return replace(self, erasures=(*erasures,), pin=replace(self.pin, accepted_version=None))
 
     def select_shared_erasures(self) -> tuple[Erasure, ...]:
         """Return the erasures that fit the replicas' limit. Newer ones are chosen first.
@@ -91,6 +96,11 @@ class Directives(msgspec.Struct, frozen=True, kw_only=True):
             "replicas' limit of about 95,000 ids. They hold on this machine and in its later "
             "backups. Repeat them on a standby that lacks them, and make a new backup."
         )
+
+
+def _get_pin_order(pin: Pin) -> tuple[float, bool]:
+    """Release 0.4 returns a pin without its `accepted_version`."""
+    return pin.changed_at, pin.accepted_version is not None
 
 
 def load_directives(state_directory: Path) -> Directives:

@@ -55,6 +55,7 @@ class DirectiveExchange:
         self._cipher = AESGCM(derive_secret(config.kit_directory, "directives"))
         self._reported_conflict_count = 0
         self._exchanged: Directives | None = None
+        self._posted: Directives | None = None
         self._has_exchanged, self._has_new_erasures = asyncio.Event(), asyncio.Event()
         self._foreign_erasures: set[Erasure] = set()
         """Those that came from the replicas, and have not been applied."""
@@ -172,9 +173,13 @@ class DirectiveExchange:
             logger.warning("%s", warning)
         self._limit_warning = warning
         limited = replace(merged, erasures=merged.select_shared_erasures())
-        # Release 0.4 sends erasures with repeated keys, which are no reason to send them again.
-        if limited != remote.merge_directives(remote):
+        # Release 0.4 may answer each post with the same orders, but with repeated keys and without
+        # the later fields. That is no reason to post them again.
+        remote = remote.merge_directives(remote)
+        is_echo = limited == self._posted and remote == limited.remove_later_fields()
+        if limited != remote and not is_echo:
             await self._participant.request_record("POST", DIRECTIVES_PATH, self._encrypt(limited))
+            self._posted = limited
 
     def _encrypt(self, directives: Directives) -> bytes:
         content, nonce = msgspec.json.encode(directives), os.urandom(_NONCE_BYTES)
