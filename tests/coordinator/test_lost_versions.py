@@ -11,6 +11,7 @@ import pytest
 from fedspectra.client.participant import Participant
 from fedspectra.coordinator.restore import floor, restore_replica
 from fedspectra.coordinator.storage.proofs import read_proofs
+from fedspectra.operator.keys import replace_signing_key
 from fedspectra.operator.verification import verify_replica
 from fedspectra.protocol.errors import ConfigurationError, UnavailableError
 from fedspectra.protocol.wire import RejectedError
@@ -138,6 +139,28 @@ async def test_empty_replacements_beside_a_rolled_back_disk_reuse_no_number(
         await cluster.run_round(head.version, *BANKS)
         with pytest.raises(RejectedError, match="version 1 does not exist"):
             await cluster.request("a", "GET", "/v1/versions/1/header")
+
+
+async def test_bank_with_a_skipped_header_continues_after_a_new_signing_key(tmp_path):
+    async with run_cluster(tmp_path, BANKS, 3) as cluster:
+        await copy_disks(cluster)
+        await start_cluster(cluster)
+        await cluster.stop_replicas(2)
+        await cluster.run_round(0, *BANKS)
+        participant = Participant(cluster.get_kit_directory("a"), tmp_path / "state")
+        async with participant:
+            assert (await participant.fetch_version()).version == 1
+            await stop_cluster(cluster, 1)
+            roll_back_disks(cluster, [0])
+            await start_cluster(cluster)
+            head = (await cluster.get_status()).head
+            async with open_operator(cluster) as operator:
+                await replace_signing_key(operator)
+
+            assert (await participant.fetch_version()).version == head.version
+        assert (await cluster.wait_for_manifest(head.version)).lineage.skipped_ranges == (
+            (1, head.version),
+        )
 
 
 @for_each_size

@@ -167,6 +167,10 @@ async def post_proof(context: ApiContext, request: Request) -> Response:
         )
         if report := await _report_possible_loss(replica, request, content):
             message = f"{report} Otherwise, {message}"
+        elif replica.keys.verification_key and not replica.chain.find_header_digest(
+            SeenHeader.from_content(content).version
+        ):
+            return Response(status=204)  # A skipped number proves nothing, whichever key signed it.
         raise ProtocolError(message)
     version = decode_message(content, VersionHeader).version
     if not await replica.losses.is_lost(SeenHeader.from_content(content)):
