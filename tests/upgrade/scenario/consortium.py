@@ -14,6 +14,7 @@ from pathlib import Path
 from fedspectra.coordinator.consortium import allocate_local_addresses
 from fedspectra.system.files import write_atomically
 from tests.faults.processes import REPOSITORY_DIRECTORY
+from tests.support.upgrade.release_trees import RELEASES
 
 CURRENT_TREE = REPOSITORY_DIRECTORY / "src"
 TIMEOUT = 600
@@ -106,12 +107,13 @@ class Consortium:
         return json.loads(poll_until(fetch_first_body))
 
     def set_clock(self, seconds):
-        """Set the time at which the clients of the current release see the next parts arrive."""
+        """Set the time at which the clients of 0.4 and later see the next parts arrive."""
         write_atomically(self.directory / "clock", str(seconds).encode())
 
     def _build_command(self, arguments, tree):
         tree, program = tree or self.tree, ["-m", "fedspectra"]
-        if (arguments[0], tree) == ("client", CURRENT_TREE):
+        # Release 0.4 stores its feed's deadlines, so another clock after the upgrade would be late.
+        if arguments[0] == "client" and tree.name in (CURRENT_TREE.name, RELEASES["0.4.0"].commit):
             program = ["-P", Path(__file__).with_name("replay_clock.py")]
         variables = {"PYTHONPATH": str(tree), "REPLAY_CLOCK": "clock", "COLUMNS": "200"}
         return [sys.executable, *map(str, (*program, *arguments))], os.environ | variables
