@@ -98,3 +98,33 @@ The tests of the replay of etcd's log, of pending restores and of the median fee
 **The changes since f4a7bf97** weaken no limit of an existing test. One expected failure is gone without a fix: late credits that no earlier batch has shown, in
 `test_interruptions.py`. `reconciliation.md` lists that as a limit, and `test_late_rows.py` covers networks with batch postings. The checker's window tests were
 changed together with the product's and with their page, so those parts are no independent implementation.
+
+## Strictness of the tests since 0.4
+
+A model that wrote none of these changes compared `tests/faults/` and `tests/upgrade/` with e08632dd, and every changed test with b90055f4.
+No fault test's limit, timing, workload or seed is looser.
+
+| Change | Finding |
+|---|---|
+| `checker/weights.py` took the suspicions of rules 4 as published | **Weaker, restored.** `released_weights.py` runs 0.4's own checker on those versions |
+| The checker ignored `feature_schema`, also in 0.4 | **Added.** It follows `window-tests.md`, and agrees with the product in three histories of changing features. The synthetic banks still publish none |
+| `checker/serving.py`, `bank_machines.py` | Stricter. A flag exempted all later scores; now each written correction excuses one change |
+| `client_network.py`, `recorder.py`, `stream.py` | They pass on new arguments and fields |
+| `checker/mailbox.py`, `traffic.py` | They admit the lanes' fields and one path without a body. Announced recipients must be banks |
+| The checker's detector, and its clip and staleness rules | They follow rules 5, still with exact values. They were changed together with the product, so they are no independent implementation |
+| `bank_systems.py` | It had accepted score files with differing columns, and requires equal ones again since 1ae33be4 |
+| `test_reconciling_banks.py` | It kills the replica that has the flagged bank's mailbox, as before |
+| The observations of 1ae33be4 | Stricter: as long as before, from the attempted start, and checked at every poll |
+| `test_stored_data.py` upgrades 0.3's replicas stopped, not one by one; the live scenario has no bank of 0.3 | 0.5 refuses 0.3's replicas. `test_model_change.py` covers its banks |
+| Kafka's damaged parts and mirrors, matching's restarts, slow readers | Their old expectations were the bugs that have been fixed. The cases without a remedy remain |
+
+Two expected failures were not strict, and so could not fail: see [K41](bugs/bug-loosened-overload-tests.md#an-expected-failure-that-can-fail) and [K25](bugs/bug-stall-after-key-replacement.md).
+
+Eight fixes had no test. Each now has one, which failed when its fix was reverted:
+
+| Fix | Test in `tests/` |
+|---|---|
+| The returning primary; the timeout of the directives' exchange | `client/test_standby_waits.py` |
+| A lagging replica's 404; the cost of status polls; a revoked key as a duplicate client | `coordinator/api/test_bank_requests.py` |
+| `renew-banks` and an expired bank; the renewed date | `operator/test_bulk_administration.py` |
+| The refusal of 0.3's `update` incident | `coordinator/test_faulty_updates.py` |

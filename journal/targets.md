@@ -40,10 +40,13 @@ Detection figures are from one run of c8ad699f on unused seeds: 316 faults and 2
 
 ## Tests that are less strict than in 0.3
 
-- `tests/graph/order/`: many undated histories accept a reported conflict where 0.3 had to give the right value.
-- `tests/signature/stream/test_closed_hours.py`: a swap beside routine returns must be flagged after 36 or 54 steps, not 12, and the
-  skipped routine has no case of its own. A late source's repeated batch lost two variants.
-- No test has 0.2's stored control totals, a key replacement in 0.1's kits, or a stored profile with routines.
+- `tests/graph/order/`: many undated histories accept a reported conflict where 0.3 had to give the right value. That is the design: 0.3 guessed them from
+  modification times, and [a conflict replaces the guess](declared-row-order.md). A wrong value without a conflict still fails.
+- `tests/signature/stream/`: a swap beside routine returns must be flagged after 36 or 54 steps, not 12, also after a skipped routine. The earlier limit cannot hold,
+  because [its first hour has the rows of returns that were moved](weak-faults.md#identical-observations), which 0.3 flagged.
+- A late source's repeated batch has its two variants again, in `test_refills.py`. That with a lost stream state passes. That whose earlier late part was removed is an expected failure:
+  0.3 remembered the source, and since 0.4 the batch counts as the drop's correction.
+- A key replacement in 0.1's kits is in `test_stored_consortia.py` again. No test has 0.2's stored control totals, which a replica only deletes, or a stored profile with routines.
 - Four scenarios of restores and clocks [changed by design](independent-check.md#strictness-of-the-tests). The others have tests again.
 
 ## Next

@@ -20,4 +20,4 @@ Five of the misses have a kind that the accepted incident also had. The other is
 
 **Not covered.** A later fault of an accepted kind, or within the first hour, or [of silent endpoints after a swap](accepted-swap-reopens-as-drop.md). A bank that learns of the acceptance before it reads its backlog fits its new baseline on those rows.
 
-**Test.** `tests/detection/test_acceptance.py`.
+**Test.** `tests/detection/test_acceptance.py`. A fault of the accepted kind after six healthy hours is an expected failure there: its evidence differs from that of the accepted change.

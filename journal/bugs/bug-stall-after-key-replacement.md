@@ -37,6 +37,8 @@ not tried again; [congestion](../congestion.md#a-slow-disk-in-every-majority) ha
 
 **Test.** `tests/coordinator/etcd/test_lost_announcement.py`, expected to fail. Killing the leader raced with the announcement, so the mark could not be strict. Now the links
 drop everything from the moment that the member's etcd logs its leader, which precedes the announcement, until it logs the leader's loss.
+Its second test runs `replace-replica-key` with the replaced replica stopped, and cuts the links in the same way. The next commit then waits for that timeout,
+so this cause does stall the commits, by about 6 s. A stall of 19 s was not reproduced.
 
 The script's limit of 10 s is close. At load averages of 50 to 130 on 32 cores, five runs had longest gaps of 9.7 to 11.3 s, and one of 0.2 had 9.8 s.
 Two runs on a quieter machine had 9.6 and 8.7 s.

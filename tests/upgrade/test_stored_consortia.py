@@ -6,12 +6,14 @@ Each has an open incident and a revoked bank, and from release 0.2 on, packed ve
 import json
 import operator
 import shutil
+from random import Random
 
 import pytest
 
 from fedspectra.protocol.manifest import WEIGHTING_RULES
 from fedspectra.simulation.generation import generate_consortium
 from tests.faults.cluster import ClusterSettings, observe_cluster
+from tests.faults.injection.keys import Replacement
 from tests.faults.processes import REPOSITORY_DIRECTORY
 from tests.support.upgrade.banks import (
     DATA,
@@ -104,6 +106,11 @@ async def test_consortium_continues_with_its_versions_flags_and_revocations(
         path = f"/v1/versions/{expected['header']['version']}/header"
         for replica in cluster.replicas:
             assert await cluster.observer.read_json(replica.name, path) == expected["header"]
+        if (release_name, source) == ("0.1.0", "data directories"):  # It has the oldest kits.
+            for kind in ("operator", "replica"):  # The second also replaces the signing key.
+                replacement = Replacement(kind, cluster, Random(0))
+                await replacement.run_command()
+                await replacement.finish()
         await cluster.stop_load()
         has_earlier_rules = RELEASES[release_name].weighting_rules < WEIGHTING_RULES
         assert ("Versions 1 to " in await verify_cluster(cluster)) == has_earlier_rules

@@ -174,12 +174,24 @@ def test_parts_that_always_arrive_40_minutes_late_are_no_correction(tmp_path, mo
     assert bank.run_steps(8, deliver=deliver_parts)[-1].incidents[0].remaining_share == 1
 
 
-def test_repeated_batch_of_a_late_source_is_no_correction(tmp_path, monkeypatch):
+LOST_PART = pytest.mark.xfail(
+    reason="Only the window's rows show that a source is late", raises=AssertionError, strict=True
+)
+
+
+@pytest.mark.parametrize(
+    "lost_evidence", [None, "stream_state", pytest.param("part", marks=LOST_PART)]
+)
+def test_repeated_batch_of_a_late_source_is_no_correction(tmp_path, monkeypatch, lost_evidence):
     def deliver_parts(bank, rows):
         if bank.step == 1:
             history = bank.get_rows(0).filter(pl.col("timestamp") > HISTORY_END - 3 * 3600)
             batch = sample_share(history, DROP_RATE).with_columns(pl.col("amount") + 0.01)
             bank.append_part("late", batch)
+            if lost_evidence == "part":
+                bank.append_part("late", batch.clear())
+            elif lost_evidence == "stream_state":
+                bank.restart("stream")
         bank.append_part(f"part-{bank.step}", rows)
 
     bank = run_drop(tmp_path, monkeypatch, append_missing_rows, deliver_parts)
