@@ -43,7 +43,8 @@ class EtcdLog:
     def follows_first_leader(self):
         """etcd logs its leader before it sends its announcement, so a cut from then drops that."""
         match = re.search(r"(\w+) elected leader (\w+)", text := self.read_text())
-        return match and match[1] != match[2] and "lost leader" not in text
+        has_ended = "lost leader" in text or "starting etcd server" in text
+        return match and match[1] != match[2] and not has_ended
 
 
 def drop_announcements(links, logs):
