@@ -4,7 +4,10 @@ import subprocess
 import sys
 import threading
 import time
+from contextlib import closing
 from datetime import UTC
+from http import HTTPStatus
+from http.client import HTTPConnection
 from pathlib import Path
 
 import msgspec
@@ -93,12 +96,18 @@ class _PaymentLoad:
     def wait_until_idle(self) -> float:
         """Return the seconds until the server has loaded its state."""
         started_at = time.monotonic()
-        while self._server.cpu_percent(1) > _IDLE_CPU_PERCENT or not any(
-            each.laddr for each in self._server.net_connections("unix")
-        ):
+        while self._server.cpu_percent(1) > _IDLE_CPU_PERCENT or not self._is_ready():
             if self._server.poll() is not None:
                 raise RuntimeError("`fedspectra serve` has exited.")
         return time.monotonic() - started_at
+
+    def _is_ready(self) -> bool:
+        with closing(HTTPConnection(*self._config.serving.parse_address())) as connection:
+            try:
+                connection.request("GET", "/readyz")
+            except ConnectionRefusedError:
+                return False
+            return connection.getresponse().status == HTTPStatus.OK
 
     def measure_rate(self, rate: int, duration: float, *, has_part: bool = False) -> dict:
         self._part_index += 1
