@@ -165,7 +165,6 @@ def is_replication_name(column: str) -> bool:
 def _expand_values(values: tuple[str, ...]) -> set[str]:
     """Return the normalized `values`, with every spelling of the words "true" and "false"."""
     spellings = {"true": _TRUE_WORDS, "false": _FALSE_WORDS}
-    spellings |= {word[0]: frozenset({word[0], word}) for word in spellings}  # PostgreSQL's.
     return {
         each for value in map(normalize_value, values) for each in spellings.get(value, [value])
     }

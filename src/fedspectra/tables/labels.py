@@ -21,8 +21,6 @@ def convert_labels(values: pl.Series, context: FileContext) -> pl.Series:
     if not (is_text(values) or values.dtype.is_numeric() or values.dtype in (pl.Boolean, pl.Null)):
         raise context.create_type_error(values, "numbers")
     named = {normalize_value(text): index for text, index in context.options.label_values.items()}
-    if values.dtype == pl.Boolean and named.keys() >= {"t", "f"}:  # PostgreSQL's spelling.
-        named = {"true": named["t"], "false": named["f"]} | named
     for text, index in list(named.items()):
         # A key such as "f" can abbreviate "fraud", so it does not also map 0.
         if (number := {"false": 0, "true": 1}.get(text, _parse_integer(text))) is not None:

@@ -10,7 +10,6 @@ from contextlib import ExitStack, closing
 import polars as pl
 import psycopg
 import pytest
-from msgspec.structs import replace
 
 from fedspectra.cli.erasure import erase_accounts
 from fedspectra.client.config import load_client_config
@@ -367,15 +366,27 @@ def test_only_new_rows_advance_the_write_time(database, query):
     assert read_write_time() > 2000
 
 
-def test_boolean_is_read_like_a_parquet_files_and_keeps_its_letters_in_options(database, tmp_path):
+@pytest.mark.parametrize(
+    "values",
+    [
+        pytest.param(["t", "f"], id="release 0.4"),
+        pytest.param(
+            [True, False],
+            id="Parquet boolean",
+            marks=pytest.mark.xfail(
+                reason="trained models and stored examples have the codes of t and f",
+                raises=AssertionError,
+                strict=True,
+            ),
+        ),
+    ],
+)
+def test_boolean_has_the_category_codes_of_other_sources(database, tmp_path, values):
     database.execute(
-        "CREATE TABLE accounts (account_id int, x bool, label bool, closed bool); INSERT INTO "
-        "accounts VALUES (1, true, true, false), (2, false, false, false), (3, true, true, true)"
+        "CREATE TABLE accounts (account_id int, x bool); "
+        "INSERT INTO accounts VALUES (1, true), (2, false)"
     )
-    rows = pl.DataFrame({"account_id": [1, 2], "x": [True, False], "label": [0, 1]})
-    rows.write_parquet(path := tmp_path / "accounts.parquet")
+    pl.DataFrame({"account_id": [1, 2], "x": values}).write_parquet(path := tmp_path / "a.parquet")
     options = TableOptions(features=tuple(f"x#{index}" for index in range(8)))
-    expected = read_accounts(path, options)
-    options = replace(options, label_values={"t": 0, "f": 1}, deletions={"closed": ("t",)})
     actual = pl.concat(iter_account_batches(database.list_parts("table=accounts"), options))
-    assert actual.rows() == expected.rows()
+    assert actual.rows() == read_accounts(path, options).rows()

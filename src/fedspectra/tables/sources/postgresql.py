@@ -120,10 +120,10 @@ class PostgresSource:
 
 def _update_schema(table: PostgresTable, spool: Spool) -> None:
     """Forget the parts of `spool` if they have other columns than `table`."""
-    schema = repr(table.column_types | table.converted_types)
-    if schema != spool.record.schema == repr(table.column_types):  # 0.4 has spooled them as text.
+    schema = repr(table.column_types | table.numeric_types)
+    if schema != spool.record.schema == repr(table.column_types):  # 0.4 spooled numeric as text.
         for name in spool.record.parts:
-            spool.write_part(name, table.convert_columns(spool.read_part(name)))
+            spool.write_part(name, table.convert_numeric_columns(spool.read_part(name)))
         spool.record.schema = schema
     elif schema != spool.record.schema:
         spool.clear_parts(schema)

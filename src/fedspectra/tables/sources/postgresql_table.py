@@ -45,12 +45,12 @@ class PostgresTable:
         result = connection.execute(sql.SQL("SELECT * FROM {} LIMIT 0").format(self._relation))
         displays = {column.name: column.type_display for column in result.description or ()}
         self.column_types = {name: each.partition("(")[0] for name, each in displays.items()}
-        self.converted_types = {
-            name: pl.Boolean() if each == "bool" else _select_numeric_type(each)
+        self.numeric_types = {
+            name: _select_numeric_type(each)
             for name, each in displays.items()
-            if self.column_types[name] in ("numeric", "bool") and not each.endswith("]")
+            if self.column_types[name] == "numeric" and not each.endswith("]")
         }
-        """The type in which each column of PostgreSQL's `numeric` or `bool` is spooled."""
+        """The type in which each column of PostgreSQL's `numeric` is spooled."""
         if cursor and self.column_types.get(cursor) not in (*_INTEGER_TYPES, *_TIME_FORMATS):
             raise InputError(
                 f'the cursor "{cursor}" is not an integer or timestamp column of {name}.'
@@ -120,17 +120,17 @@ class PostgresTable:
                 clause += sql.SQL(condition).format(sql.Identifier(self._cursor), value)
         return clause
 
-    def convert_columns(self, rows: pl.DataFrame) -> pl.DataFrame:
-        """Return `rows` with their columns of text in the `converted_types`."""
+    def convert_numeric_columns(self, rows: pl.DataFrame) -> pl.DataFrame:
+        """Return `rows` with the text of their numeric columns in the `numeric_types`."""
         columns = rows.to_dict()
-        for name, dtype in self.converted_types.items():
-            if name in columns and (values := columns[name].alias("")).dtype == pl.String:
-                if dtype == pl.Boolean:
-                    columns[name] = values == "t"
-                elif dtype == pl.String:
-                    columns[name] = format_typed_numbers(values)
-                else:
-                    columns[name] = values.cast(dtype, strict=False)
+        for name, dtype in self.numeric_types.items():
+            if name in columns:
+                values = columns[name].alias("")
+                is_text = dtype == pl.String
+                values = (
+                    format_typed_numbers(values) if is_text else values.cast(dtype, strict=False)
+                )
+                columns[name] = values
         return pl.DataFrame(columns)
 
     def _parse_rows(self, content: bytearray, names: list[str]) -> pl.DataFrame:
@@ -147,7 +147,7 @@ class PostgresTable:
         rows.columns = names
         if self._cursor and rows[self._cursor].has_nulls():
             raise InputError(f'the cursor "{self._cursor}" is infinite in a row. Correct the row.')
-        return self.convert_columns(rows)
+        return self.convert_numeric_columns(rows)
 
 
 def _select_numeric_type(display: str) -> pl.DataType:
