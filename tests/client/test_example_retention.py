@@ -155,6 +155,33 @@ def test_incident_without_times_replaces_the_examples_of_its_snapshots(bank, is_
     assert bank.count_cases(range(20)) == 20
 
 
+@pytest.mark.parametrize(
+    ("accepted_fields", "restored_fields", "is_kept"),
+    [
+        ({}, {}, True),
+        ({"started_at": None, "kind": "features"}, {}, True),
+        ({}, {"opened_version": 1000}, True),  # The restore has also lost its opening.
+        ({}, {"opened_version": 1000, "kind": "drop"}, False),
+        ({}, {"opened_version": 1000, "started_at": get_time(27), "ended_at": get_time(29)}, False),
+    ],
+)
+def test_incident_whose_acceptance_a_restore_has_lost_deletes_nothing(
+    bank, accepted_fields, restored_fields, is_kept
+):
+    incident = replace(OPEN_INCIDENT, first_snapshot=1, **accepted_fields)
+    closed = replace(incident, closed_version=2, ended_at=get_time(27))
+    bank.write_labels(range(20), labelled_at=get_time(20))
+    bank.ingest()
+    bank.ingest(incident)
+    expected = list_examples(bank.ingest(replace(closed, is_accepted=True)).derived.examples)
+
+    bank.ingest(replace(incident, **restored_fields))
+    current = bank.ingest(replace(closed, closed_version=1001, **restored_fields))
+
+    examples = current.derived.examples
+    assert bool(examples.segments and np.isin(expected, list_examples(examples)).all()) == is_kept
+
+
 def test_first_labels_of_one_date_get_examples(bank):
     bank.write_labels(range(20), labelled_at=get_time(18))
     assert count_trained_fraud(bank.ingest()) > 15

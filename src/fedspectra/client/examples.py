@@ -2,7 +2,7 @@
 
 import logging
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import replace
 from functools import partial
 from pathlib import Path
@@ -26,6 +26,7 @@ _HARMLESS_KINDS = ("stale", "labels", "update")
 """Late rows are not wrong, examples follow corrected labels by themselves, and have no update."""
 _TIME_RESOLUTION = 300
 """Seconds to which an incident's times are rounded."""
+_MAX_ACCEPTED_COUNT = 16
 
 
 def open_example_store(state_directory: Path) -> ExampleStore:
@@ -50,14 +51,6 @@ def record_examples(
     `version_time` is the result of `read_version_time`.
     """
     model = model_version.policy.model
-    fixed = [
-        each for each in _list_incidents(model_version) if not (each.is_open or each.is_revoked)
-    ]
-    closed = [
-        (incident.started_at, incident.ended_at)
-        for incident in fixed
-        if incident.started_at is not None and incident.ended_at is not None
-    ]
 
     def advance_store(stored: Examples | None) -> Examples:
         if stored is None and snapshot.snapshot > 1:
@@ -70,6 +63,13 @@ def record_examples(
             return stored  # A killed process has recorded the next snapshot already.
         stored = migrate_keys(stored or Examples(), snapshot, previous)
         stored = _record_faulty_snapshots(stored, model_version)
+        accepted = stored.origin.accepted_incidents if stored.origin else ()
+        fixed = _list_fixed_incidents(model_version, accepted)
+        closed = [
+            (incident.started_at, incident.ended_at)
+            for incident in fixed
+            if incident.started_at is not None and incident.ended_at is not None
+        ]
         examples = _remove_faulty_snapshots(stored, fixed)
         if count := stored.count_examples() - examples.count_examples():
             logger.info("Deleting %d training examples of a closed incident's snapshots", count)
@@ -83,7 +83,7 @@ def record_examples(
             examples, snapshot, previous, model, closed, settings, now, erasures
         )
         aliases = collect_aliases(examples, stored.aliases, snapshot, previous)
-        return replace(examples, aliases=aliases)
+        return _record_acceptances(replace(examples, aliases=aliases), model_version)
 
     retention_seconds = (settings or ExampleSettings()).retention_days * DAY_SECONDS
     return store.update_examples(advance_store, retention_seconds).align_with_snapshot(snapshot)
@@ -111,6 +111,43 @@ def exclude_incidents(examples: Examples | None, model_version: ModelVersion) ->
             elif incident.opened_version not in _get_faulty_periods(examples):
                 cutoffs.append(period)
     return replace(examples, incidents=tuple(periods), faulty_cutoffs=tuple(cutoffs))
+
+
+def _record_acceptances(examples: Examples, model_version: ModelVersion) -> Examples:
+    """Return `examples` with the accepted incidents of `model_version`."""
+    if examples.origin is None or model_version.entry is None:
+        return examples
+    incidents = (*examples.origin.accepted_incidents, *model_version.entry.incidents)
+    by_key = {(i.opened_version, i.opening_index): i for i in incidents if i.is_accepted}
+    accepted = tuple(by_key[key] for key in sorted(by_key)[-_MAX_ACCEPTED_COUNT:])
+    origin = msgspec.structs.replace(examples.origin, accepted_incidents=accepted)
+    return replace(examples, origin=origin)
+
+
+def _list_fixed_incidents(
+    model_version: ModelVersion, accepted: Sequence[Incident]
+) -> list[Incident]:
+    """Return the fixed incidents, except those that repeat one of `accepted` after a restore."""
+    incidents = model_version.entry.incidents if model_version.entry else ()
+    kept_keys = {(i.opened_version, i.opening_index) for i in incidents if i.is_accepted}
+    lost = [i for i in accepted if (i.opened_version, i.opening_index) not in kept_keys]
+    return [
+        incident
+        for incident in _list_incidents(model_version)
+        if not (incident.is_open or incident.is_revoked)
+        and not any(_is_repetition(incident, each) for each in lost)
+    ]
+
+
+def _is_repetition(incident: Incident, original: Incident) -> bool:
+    """Return whether `incident` is `original`, or a later detection of the same fault."""
+    if incident.opened_version == original.opened_version:
+        return incident.opening_index == original.opening_index
+    return (
+        incident.kind == original.kind
+        and incident.opened_version > original.opened_version
+        and (incident.started_at or math.inf) < (original.ended_at or -math.inf)
+    )
 
 
 def _get_faulty_periods(examples: Examples) -> dict[int, Interval]:

@@ -39,6 +39,7 @@ from fedspectra.learning.label_log import (
 )
 from fedspectra.learning.window import DAY_SECONDS
 from fedspectra.protocol.base import Message
+from fedspectra.protocol.incident import Incident
 from fedspectra.protocol.model import ModelSpec
 from fedspectra.tables.erasures import Erasure
 
@@ -85,6 +86,8 @@ class Origin(Message, frozen=True):
     corrected_periods: dict[float, tuple[Interval, ...]] = {}
     """By a closed incident's `started_at`, the half-open ranges of `recorded_at` of the snapshots
     in which the bank had corrected its rows."""
+    accepted_incidents: tuple[Incident, ...] = ()
+    """The latest that an operator has accepted, even if a restore has since lost the acceptance."""
 
     def advance_to_snapshot(self, graph: Graph, previous: Graph | None, now: float) -> "Origin":
         """Return the origin of the examples of `graph`, whose step begins at `now`."""
@@ -101,6 +104,7 @@ class Origin(Message, frozen=True):
             self.faulty_periods,
             loose_at,
             self.corrected_periods,
+            self.accepted_incidents,
         )
 
 

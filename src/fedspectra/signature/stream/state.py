@@ -66,6 +66,8 @@ class MonitorState(msgspec.Struct, kw_only=True):
     """The value of `clock.slot_count` from which it is due to be fitted again."""
     fitted_periods: list[tuple[int | None, int | None]]
     """The incidents that the profile was fitted without."""
+    accepted_period: tuple[int | None, int | None] | None = None
+    """The last of those that was accepted. The profile and the baseline begin at its onset."""
     history: Summaries
     """The healthy slots up to the last fit of the baseline."""
     recent: list[Summaries]
@@ -106,6 +108,7 @@ class MonitorState(msgspec.Struct, kw_only=True):
             profile_slot_count=int(is_healthy.sum()),
             profile_expiry=rows.slots.count + lifetime,
             fitted_periods=list_periods(incidents),
+            accepted_period=next(reversed(_list_accepted_periods(incidents)), None),
             history=summaries[is_healthy],
             recent=[],
             baseline=baseline,
@@ -147,11 +150,13 @@ class MonitorState(msgspec.Struct, kw_only=True):
         self.stratum_means, self.lasting_deficits = np.zeros_like(self.baseline.rates), []
 
     def is_applicable(self, graph: Graph, incidents: Sequence[Incident]) -> bool:
-        """Return False if a column has gone, or an operator has accepted a change.
+        """Return False if a column has gone, or an acceptance is new or was lost in a restore.
 
         A new column is ignored until the next fit, which waits for a healthy window.
         """
-        accepted = list_periods([incident for incident in incidents if incident.is_accepted])
+        accepted = _list_accepted_periods(incidents)
+        if self.accepted_period and self.accepted_period not in accepted:
+            return False
         has_columns = set(self.plan.columns) <= set(describe_columns(graph))
         return has_columns and all(period in self.fitted_periods for period in accepted)
 
@@ -159,6 +164,10 @@ class MonitorState(msgspec.Struct, kw_only=True):
 def list_periods(incidents: Sequence[Incident]) -> list[tuple[int | None, int | None]]:
     """Return the start and the end of each of `incidents`."""
     return [(incident.started_at, incident.ended_at) for incident in incidents]
+
+
+def _list_accepted_periods(incidents: Sequence[Incident]) -> list[tuple[int | None, int | None]]:
+    return list_periods([incident for incident in incidents if incident.is_accepted])
 
 
 def find_freeze_time(incidents: Sequence[Incident]) -> float:
