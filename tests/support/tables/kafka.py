@@ -42,10 +42,10 @@ class MockCluster:
         self._library.rd_kafka_mock_cluster_destroy(self._cluster)
         self._library.rd_kafka_destroy(self._client)
 
-    def send_records(self, topic, records, partition=0, age_seconds=0):
+    def send_records(self, topic, records, partition=0, age_seconds=0, now=None):
         producer = confluent_kafka.Producer({"bootstrap.servers": self.address, "log_level": 0})
         producer.list_topics(topic, 30)
-        timestamp = int(1000 * (time.time() - age_seconds))
+        timestamp = int(1000 * ((now or time.time()) - age_seconds))
         for record in records:
             value = json.dumps(record, indent=1) if isinstance(record, dict) else record
             producer.produce(topic, value, partition=partition, timestamp=timestamp)

@@ -18,7 +18,7 @@ from tests.support.tables.kafka import MockCluster
 
 class Topic:
     def __init__(self, cluster, directory):
-        self.cluster, self.directory = cluster, directory
+        self.cluster, self.directory, self.now = cluster, directory, time.time()
 
     def create_url(self, parameters=""):
         url = f"kafka://{self.cluster.address}/payments?interval_seconds=0{parameters}"
@@ -26,12 +26,12 @@ class Topic:
 
     def send_payments(self, *pairs, key="dst", age_seconds=0):
         records = [{"src": 1, key: payee, "amount": amount} for payee, amount in pairs]
-        self.cluster.send_records("payments", records, age_seconds=age_seconds)
+        self.cluster.send_records("payments", records, age_seconds=age_seconds, now=self.now)
 
     def record_erasure(self, account_id):
         keys = compute_node_keys(pl.Series([account_id])).tobytes()
         end = KafkaSource(self.create_url(), TableOptions()).read_end()
-        erasure = Erasure(time.time() - 10, keys, b"", topic_ends=(end,))
+        erasure = Erasure(self.now - 10, keys, b"", topic_ends=(end,))
         update_directives(self.directory, lambda _: Directives(erasures=(erasure,)))
 
     def read_amounts(self, parameters=""):
@@ -73,3 +73,18 @@ def test_topic_ends_displace_no_shared_erasure_and_survive_a_copy_without_them()
     assert [len(each.topic_ends) for each in shared] == [0, 0, 1, 1]
     assert directives.describe_unshared_erasures() is None
     assert replace(directives, erasures=shared).merge_directives(directives) == directives
+
+
+@pytest.mark.parametrize("is_spooled", [False, True])
+def test_log_with_higher_offsets_repeats_no_spooled_or_erased_record(topic, is_spooled):
+    topic.send_payments((2, 1), (3, 2), age_seconds=90)
+    topic.send_payments((2, 3), (2, 4), age_seconds=60)
+    topic.record_erasure(3)
+    assert not is_spooled or topic.read_amounts() == [1, 3, 4]
+    topic.cluster.recreate_topic("payments")
+    topic.send_payments(*[(2, 0)] * 10, age_seconds=900)
+    topic.cluster.delete_records("payments", 10)
+    topic.send_payments((2, 1), (3, 2), age_seconds=90)
+    topic.send_payments((2, 3), (2, 4), age_seconds=60)
+    topic.send_payments((3, 5))
+    assert topic.read_amounts() == [1, 3, 4, 5]

@@ -7,7 +7,9 @@ from typing import NamedTuple
 import polars as pl
 import pytest
 
+from fedspectra.tables import TableOptions
 from fedspectra.tables.sources.kafka_records import decode_messages
+from fedspectra.tables.sources.key_aliases import update_key_aliases
 from fedspectra.tables.sources.spool import POSITION_COLUMNS, Spool
 from fedspectra.tables.sources.spool_merge import merge_spools
 
@@ -123,3 +125,15 @@ def test_backup_with_other_parts_replaces_a_damaged_part(tmp_path):
     assert read_numbers(present.directory) == [*range(60)]
     offsets = Spool(present.directory).record.topic.part_offsets.values()
     assert sum(each.record_count for each in offsets) == 60
+
+
+def test_records_of_the_backup_keep_the_earlier_key_of_their_role(tmp_path):
+    old, new = (Message((0, i), i, {key: 1}) for i, key in enumerate(("amount", "value")))
+    present = write_spool(tmp_path / "present", [[new]])
+    saved = write_spool(tmp_path / "saved", [[old], [new]])
+    options = TableOptions(columns={"amount": "value"})
+    for spool, each in ((saved, TableOptions()), (saved, options), (present, options)):
+        update_key_aliases(spool, each, {})
+    merge_spools(present, saved)
+    update_key_aliases(present := Spool(present.directory), options, {})
+    assert present.record.topic.key_aliases == {"amount": "value"}

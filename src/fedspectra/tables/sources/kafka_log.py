@@ -87,16 +87,19 @@ class TopicLog:
         for index, record in self._fetch_records(unknown).items():
             if record.offset == unknown[index]:
                 state.last_records[index] = record
-        known = {
-            index: record
-            for index, record in state.last_records.items()
-            if self.ranges[index][0] <= record.offset
-        }
-        fetched = self._fetch_records({index: record.offset for index, record in known.items()})
+        known = state.last_records
+        fetched = self._fetch_records(
+            {index: max(record.offset, self.ranges[index][0]) for index, record in known.items()}
+        )
         absent = {}
         for index, record in known.items():
-            if index not in fetched or fetched[index].offset != record.offset:
-                absent[index] = self.ranges[index][0]  # Compacted, or now a transaction's marker.
+            if record.offset < (low := self.ranges[index][0]):
+                # Retention deletes the oldest records, so an older one belongs to another log.
+                first = fetched.get(index)
+                if first and (first.time < record.time or first.digest == record.digest):
+                    return f"partition {index} starts with an earlier record at offset {low}"
+            elif index not in fetched or fetched[index].offset != record.offset:
+                absent[index] = low  # Compacted, or now a transaction's marker.
             elif fetched[index].digest != record.digest:
                 return f"partition {index} has another record at offset {record.offset}"
         for index, first in self._fetch_records(absent).items():

@@ -39,6 +39,9 @@ def merge_spools(present: Spool, saved: Spool) -> None:
         if len((alignment := RowAlignment(present, saved)).missing):
             _replace_parts(present, saved, alignment)
         _advance_offsets(present, saved)
+        role_keys = present.record.topic.role_keys
+        for role, keys in saved.record.topic.role_keys.items():  # Its records can have any of them.
+            role_keys[role] = [key for key in role_keys.get(role, ()) if key not in keys] + keys
     present.record.updated_at = 0
     present.commit()
 
