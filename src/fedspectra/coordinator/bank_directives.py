@@ -57,14 +57,17 @@ async def read_logged_records(
             raise
         logger.warning("the banks' last erasures in %s are lost: %s", wal_directory, error)
         proposals = {}
-    for key, values in proposals.items():
-        item = items.get(key, KeyValue(key, b"", 0, 0, 0))
-        if values[-1] != item.value:
+    records = {key: _decode_record(item) for key, item in items.items()}
+    for key, writes in proposals.items():
+        item, last = items.get(key, KeyValue(key, b"", 0, 0, 0)), writes[-1]
+        if last.value != item.value:
+            values = [each.value for each in writes]
             applied_count = values.index(item.value) + 1 if item.value in values else 0
-            version = item.version + len(values) - applied_count
-            logged = replace(item, value=values[-1], version=version)
-            items[key] = max(item, logged, key=lambda each: _decode_record(each).stored_at)
-    return {key.removeprefix(_KEY_PREFIX): _decode_record(item) for key, item in items.items()}
+            version = item.version + sum(each.is_committed for each in writes[applied_count:])
+            term = 0 if last.is_committed else last.term
+            logged = _decode_record(replace(item, value=last.value, version=version), term)
+            records[key] = max(logged, _decode_record(item), key=lambda each: each.stored_at)
+    return {key.removeprefix(_KEY_PREFIX): record for key, record in records.items()}
 
 
 def create_record_write(bank: ClientId, record: DirectivesRecord) -> Put:
@@ -219,8 +222,12 @@ def _get_peer_path(bank: ClientId, digest: Digest) -> str:
     return f"{PEER_DIRECTIVES_PREFIX}{bank}/{digest}"
 
 
-def _decode_record(item: KeyValue) -> DirectivesRecord:
-    """Release 0.4 stored only the digest. The key's version then orders a cluster's copies."""
+def _decode_record(item: KeyValue, uncommitted_term: int = 0) -> DirectivesRecord:
+    """Release 0.4 stored only the digest. The key's version then orders a cluster's copies.
+
+    A write that may not have been committed ranks between that version and the next, by its
+    `uncommitted_term`, so a deposed leader's write does not outrank a later leader's.
+    """
     if item.value.startswith(b"["):
         return msgspec.json.decode(item.value, type=DirectivesRecord)
-    return DirectivesRecord(item.value.decode(), item.version)
+    return DirectivesRecord(item.value.decode(), (item.version << 32) + uncommitted_term)

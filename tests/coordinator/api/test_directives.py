@@ -1,6 +1,7 @@
 """A bank's directives are files on every replica, and etcd has only their digest."""
 
 import asyncio
+import os
 import shutil
 
 import pytest
@@ -10,6 +11,7 @@ from msgspec.structs import replace
 from fedspectra.coordinator.etcd import admission
 from fedspectra.coordinator.etcd.operations import Put
 from fedspectra.coordinator.etcd.storage import DATABASE_PATH
+from fedspectra.coordinator.etcd.wal_segment import Segment
 from fedspectra.coordinator.restore import restore_replica
 from fedspectra.coordinator.storage import recovery
 from fedspectra.coordinator.storage.checkpoint import read_checkpoint, save_checkpoint
@@ -220,6 +222,44 @@ async def test_raft_log_of_release_0_4_outranks_the_later_database_of_a_stopped_
         await restore_replica(cluster.load_config(restored_index), 100, None)
         await cluster.start_replicas(0, 1, 2)
         assert await read_directives(cluster, restored_index) == b"later"
+
+
+async def crash_after_write(cluster, content, is_commit_logged):
+    """Leave the only replica as a kill does right after release 0.4 has logged `content`."""
+    database_path = cluster.get_data_directory(0) / DATABASE_PATH
+    await commit_database(cluster.replicas[0].member.gateway)
+    last_commit = database_path.read_bytes()
+    await store_as_release_0_4(cluster, content)
+    await stop_cluster(cluster)
+    database_path.write_bytes(last_commit)
+    remove_bank_records(cluster.get_data_directory(0))
+    if not is_commit_logged:
+        [path] = database_path.parent.parent.glob("wal/*.wal")
+        segment = Segment(path)
+        offset = bytes(segment.content).index(compute_digest(content).encode())
+        os.truncate(path, next(each for each in segment.offsets if each > offset))
+
+
+@pytest.mark.parametrize("is_commit_logged", [False, True])
+async def test_write_in_the_log_of_a_deposed_leader_does_not_outrank_a_later_one(
+    tmp_path, is_commit_logged
+):
+    confirmed, unconfirmed = sorted([b"one", b"another"], key=compute_digest)
+    async with run_cluster(tmp_path, {"a": 1}) as cluster:
+        directory = cluster.get_data_directory(0)
+        await store_as_release_0_4(cluster, b"first")
+        await stop_cluster(cluster)
+        shutil.copytree(directory, tmp_path / "common", ignore=shutil.ignore_patterns("*.sock:0"))
+        await cluster.start_replicas(0)
+        await crash_after_write(cluster, unconfirmed, is_commit_logged=False)
+        directory.rename(tmp_path / "deposed")
+        (tmp_path / "common").rename(directory)
+        await cluster.start_replicas(0)
+        await cluster.stop_replicas(0)
+        await cluster.start_replicas(0)  # A later term than that of `unconfirmed`.
+        await crash_after_write(cluster, confirmed, is_commit_logged)
+        await restore_cluster(cluster, 100, source_paths=[tmp_path / "deposed"])
+        assert await read_directives(cluster, 0) == confirmed
 
 
 async def test_restore_reads_the_directives_that_a_checkpoint_of_release_0_4_lacks(tmp_path):

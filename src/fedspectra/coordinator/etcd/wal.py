@@ -3,6 +3,7 @@
 etcd reports the commit index but not the last log index, and only while it runs with a quorum.
 """
 
+import contextlib
 import os
 import re
 import threading
@@ -48,6 +49,15 @@ class LogSummary(NamedTuple):
     cluster_id: int = 0
 
 
+class ProposedValue(NamedTuple):
+    """A value that an entry of a raft log puts."""
+
+    value: bytes
+    term: int
+    is_committed: bool
+    """If False, it may still be committed, because etcd does not sync the commit index."""
+
+
 class DamagedLogError(Exception):
     """A WAL segment was read, and its content is invalid."""
 
@@ -88,20 +98,24 @@ def list_head_digests(wal_directory: Path) -> list[str]:
     ]
 
 
-def list_proposed_values(wal_directory: Path, key_prefix: str) -> dict[str, list[bytes]]:
+def list_proposed_values(wal_directory: Path, key_prefix: str) -> dict[str, list[ProposedValue]]:
     """Return the values that the log after its last snapshot puts under `key_prefix`, by key and
-    oldest first. They include uncommitted ones, because etcd does not sync the commit index."""
-    snapshot_index = 0
+    oldest first."""
+    snapshot_index = commit_index = 0
+    with contextlib.suppress(DamagedLogError):
+        if summary := LogReader(wal_directory).read_summary():
+            commit_index = summary.commit_index
     puts: list[tuple[Record, bytes, bytes]] = []
     for segment in map(Segment, _list_segments(wal_directory)):
         indices = (each.fields.get(1, 0) for each in segment.iter_snapshot_records())
         snapshot_index = max([snapshot_index, *indices])
         puts += segment.iter_puts(key_prefix.encode())
-    values: dict[str, list[bytes]] = {}
+    values: dict[str, list[ProposedValue]] = {}
     for record, key, stored in puts:
-        value, log_index = stored[:-CHECKSUM_BYTES], _get_entry_position(record).log_index
+        value, (term, log_index) = stored[:-CHECKSUM_BYTES], _get_entry_position(record)
         if log_index > snapshot_index and stored == append_checksum(key, value):
-            values.setdefault(key.decode(), []).append(value)
+            proposal = ProposedValue(value, term, log_index <= commit_index)
+            values.setdefault(key.decode(), []).append(proposal)
     return values
 
 
