@@ -12,6 +12,9 @@ so replicas with different views of health do not exchange them.
 
 **Cost.** Such an item can arrive behind a newer one of its pair, or twice. A pair treats that like a loss or a retry. One that the host refuses is dropped, with a line in the log.
 
+**Failed at first.** During a rolling upgrade, the replicas of 0.4 keep all items at the last replica. If that one and another were upgraded, it moved items to the other, where no bank
+could read them before the takeover: 2 of 8 recipients in a reviewing model's run. Items now move only after the takeover (`test_items_stay_in_the_mailbox_of_release_0_4_until_the_takeover`).
+
 **Open.** Histories stay at the substitute, and are asked for again. Moving up to 384 MiB would need the admission of both links.
 
 **Test.** `tests/client/test_mailbox.py::test_item_at_a_substitute_is_delivered_after_the_host_has_returned`, with an expected failure for the bulk lane.

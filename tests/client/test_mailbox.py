@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 from collections import Counter
 from functools import partial
+from unittest.mock import Mock
 
 import msgspec
 import pytest
@@ -15,6 +16,7 @@ from fedspectra.coordinator import mailbox as mailbox_module
 from fedspectra.coordinator import mailbox_forwarding
 from fedspectra.coordinator.load import background
 from fedspectra.coordinator.mailbox_forwarding import MailboxRouter
+from fedspectra.coordinator.rounds.state import RoundState
 from fedspectra.protocol.mailbox import MAILBOX_PATH, BulkItem, Item, MailboxRequest
 from fedspectra.transport import ConnectionPool
 from fedspectra.transport.failover import order_replicas
@@ -180,6 +182,23 @@ async def test_item_at_a_substitute_is_delivered_after_the_host_has_returned(
         items = await receive_items(clients[recipient], 1)
     assert not remaining_bytes
     assert items == [Item(sender, item.content), Item(other, b"other")]
+
+
+async def test_items_stay_in_the_mailbox_of_release_0_4_until_the_takeover(tmp_path, monkeypatch):
+    monkeypatch.setattr(mailbox_forwarding, "_MEMBER_INTERVAL", 0.05)
+    async with run_clients(tmp_path, monkeypatch) as (cluster, clients):
+        sender, recipient = NAMES[:2]
+        index = cluster.addresses.index(order_replicas(cluster.addresses, recipient)[-1])
+        router = cluster.replicas[index].mailbox_router
+        with monkeypatch.context() as patch:
+            patch.setattr(RoundState, "is_upgraded", False)
+            patch.setattr(router.mailbox, "expire_items", expire_items := Mock())
+            router.apply_request(sender, MailboxRequest(items=[Item(recipient, b"counts")]))
+            await wait_until(lambda: expire_items.call_count > 20)  # One call per interval.
+            waiting_recipients = router.mailbox.list_prompt_recipients()
+        items = await receive_items(clients[recipient], 1)
+    assert waiting_recipients == [recipient]
+    assert items == [Item(sender, b"counts")]
 
 
 async def post_as_release_0_4(cluster, sender, *items):

@@ -120,12 +120,15 @@ class MailboxRouter:
             result = msgspec.structs.replace(result, unhealthy_replicas=self._unhealthy_names)
         return msgspec.structs.replace(result, refused=refused) if refused else result
 
-    async def return_queues(self) -> NoReturn:
-        """Pass the prompt items that this replica took as a substitute on, until cancelled."""
+    async def return_queues(self, is_upgraded: Callable[[], bool]) -> NoReturn:
+        """Pass the prompt items that this replica took as a substitute on, until cancelled.
+
+        Until the cluster `is_upgraded`, release 0.4 reads all items at the replica that has them.
+        """
         while True:
             await asyncio.sleep(_MEMBER_INTERVAL)
             returns, byte_count = [], 0
-            for bank in self.mailbox.list_prompt_recipients():
+            for bank in self.mailbox.list_prompt_recipients() if is_upgraded() else ():
                 if bank in (enrollments := self._get_enrollments()) and (
                     host := self._find_earlier_host(bank)
                 ):

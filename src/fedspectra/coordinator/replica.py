@@ -197,7 +197,7 @@ class Replica:
                 await genesis.check_genesis(self.config.kit_directory, self.chain, self.store)
                 tasks.create_task(self.incidents.run())
                 tasks.create_task(self.mailbox_router.run())
-                tasks.create_task(self.mailbox_router.return_queues())
+                tasks.create_task(self.mailbox_router.return_queues(lambda: self.state.is_upgraded))
                 tasks.create_task(self._load_entries())
                 with contextlib.suppress(TimeoutError):
                     async with asyncio.timeout(_ENTRY_LOAD_TIMEOUT):
