@@ -1,11 +1,14 @@
 """Only rows that match again close an incident, whatever else happens during the fault."""
 
+import copy
+
 import polars as pl
 import pytest
 
+from benchmarks.matching.network import START_TIME
 from fedspectra.coordinator.mailbox import Mailbox
 from fedspectra.protocol.evidence import Cursor
-from tests.support.matching import BANK_IDS, Consortium, create_payments, select_faulty
+from tests.support.matching import BANK_IDS, Consortium, create_payments, drop_rows, select_faulty
 
 STEP = pl.col("step")
 EVENT_STEP, PAUSE_STEP_COUNT = 45, 450
@@ -41,3 +44,21 @@ def test_incident_stays_open_until_its_fault_ends(event, fault):
     consortium.run_steps(EVENT_STEP + pause, stride=3).run_steps(110 + pause)
     ((incident,),) = consortium.get_incidents().values()
     assert incident.closed_version > 70 + pause
+
+
+RESTART_HIDES_THE_END = pytest.mark.xfail(
+    reason="a new session searches its history only by whole days", strict=True
+)
+
+
+@pytest.mark.parametrize("has_restarted", [False, pytest.param(True, marks=RESTART_HIDES_THE_END)])
+def test_restored_incident_ends_with_its_fault(has_restarted):
+    changes = {"banka": drop_rows(0.3, 10, 25)}
+    consortium = Consortium(changes, create_payments(4, 150, 110)).run_steps(24)
+    backup = copy.deepcopy(consortium.states)
+    assert backup["banka"].incidents[0].is_open
+    consortium.run_steps(90).states = backup
+    if has_restarted:
+        consortium.network.restart_bank("banka")
+    (incident,) = consortium.run_steps(110).get_incidents()["banka"]
+    assert incident.ended_at == pytest.approx(START_TIME + 25 * 300, abs=900)

@@ -99,6 +99,11 @@ class AlarmState:
         alarm = _find_alarm(ratios, limits, level, WINDOW_SLOTS, Alarm(), self._parameters)
         return alarm.direction != NO_ALARM
 
+    @property
+    def has_closed(self) -> bool:
+        """Whether any alarm has closed, so that `end_slot` is known."""
+        return self._closed_slot != -WINDOW_SLOTS
+
     def has_just_closed(self, slot: int) -> bool:
         """Return whether a fault in `slot` would be a return of the latest one."""
         return slot - self._closed_slot <= self._parameters.return_slots

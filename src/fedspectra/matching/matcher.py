@@ -321,8 +321,8 @@ class Matcher:
         return sum_ratios(rows, expectations, self._ratio_table, excluded_peer, parameters)
 
     def count_healthy_slots(self) -> int:
-        """Return the slots since the end of a fault whose alarm has just closed, or else 0."""
-        slots = [each.end_slot for each in self._states if each.has_just_closed(self._slot)]
+        """Return the slots since the end of the latest fault, or 0 if it has none."""
+        slots = [each.end_slot for each in self._states if each.has_closed]
         is_open = any(each.is_open for each in self._states)
         return 0 if is_open or not slots else self._slot - max(slots)
 

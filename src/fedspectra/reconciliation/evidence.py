@@ -1,7 +1,7 @@
 """From scores to the intervals that are published."""
 
 import math
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 
 import numpy as np
 from msgspec.structs import replace
@@ -25,17 +25,23 @@ DEVIATIONS_PER_LEVEL = 12.0
 """With this slope, a daily alarm opens at a level of 1 and closes at `CLOSING_LEVEL`."""
 
 
-def create_slot_interval(
-    scores: Mapping[str, SlotScore],
-    end: int,
+def create_slot_intervals(
+    windows: Sequence[tuple[int, Mapping[str, SlotScore]]],
+    counted_end: int,
     snapshot: int,
-    cursor: Cursor | None,
     is_flagged: bool,
-) -> Interval | None:
-    """Return the `scores` of the slots before `end`, unless `cursor` has counted those slots."""
-    counted_end = cursor.time // SLOT_SECONDS if cursor and cursor.time else end - 1
-    if (weight := min(end - counted_end, MAX_WEIGHT)) <= 0:
-        return None
+) -> tuple[Interval, ...]:
+    """Return an interval for each end and its scores in `windows` that is after `counted_end`."""
+    return tuple(
+        _create_slot_interval(scores, end, min(end - counted_end, MAX_WEIGHT), snapshot, is_flagged)
+        for end, scores in windows
+        if end > counted_end
+    )
+
+
+def _create_slot_interval(
+    scores: Mapping[str, SlotScore], end: int, weight: int, snapshot: int, is_flagged: bool
+) -> Interval:
     published = {}
     for name, each in scores.items():
         if each.deviation > (SUSPECT_DEVIATION if is_flagged else DRIFT):

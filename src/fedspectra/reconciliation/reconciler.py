@@ -14,6 +14,7 @@ from fedspectra.detection.reconciliation.statistics import (
 from fedspectra.protocol.disagreement import Disagreement
 from fedspectra.protocol.evidence import (
     DAY_SECONDS,
+    SLOT_SECONDS,
     SLOTS_PER_DAY,
     STREAM_SOURCE,
     Cursor,
@@ -33,7 +34,7 @@ from fedspectra.reconciliation.daily_scorer import DailyMemory, judge_days
 from fedspectra.reconciliation.days import DailyComparison, compare_days
 from fedspectra.reconciliation.disagreements import iter_daily_disagreements, merge_disagreements
 from fedspectra.reconciliation.envelopes import FLAGGED, HEALTHY, SUSPECTED, CountEnvelope
-from fedspectra.reconciliation.evidence import create_daily_interval, create_slot_interval
+from fedspectra.reconciliation.evidence import create_daily_interval, create_slot_intervals
 from fedspectra.reconciliation.incidents import summarize_incidents
 from fedspectra.reconciliation.lateness import LateRowFilter
 from fedspectra.reconciliation.links import Link, Mirror, Publication
@@ -42,6 +43,8 @@ from fedspectra.reconciliation.series import COUNTS, SLOT_COUNT
 from fedspectra.reconciliation.slot_scorer import SlotScorer
 
 STORED_SHARE_ERROR = 0.03
+MAX_SKIPPED_SLOT_COUNT = 15
+"""A flagged bank scores a longer gap after its cursor too, where its fault may have ended."""
 BUSY_DAILY_ROW_COUNT = 4 * SLOTS_PER_DAY
 BUSY_SUBSCRIPTION, QUIET_SUBSCRIPTION = (160, 1), (24, 6)
 """The number of references and the slots between their updates, for a bank with at least
@@ -153,20 +156,26 @@ class Reconciler:
         if (publication := self._publish_counts()) is None or self._days is None:
             return Findings({})
         counts, incidents, mirrors = publication.counts, self._incidents, self._list_mirrors()
-        cursors, days, intervals = entry.cursors if entry else {}, self._days, {}
+        cursors, days = entry.cursors if entry else {}, self._days
         fault = self._judgement[0] if self._judgement and incidents.is_flagged else None
         fault = fault if fault and fault.level >= 1 else None
-        intervals[DAILY_SOURCE] = self._create_daily_interval(counts, days, cursors)
+        evidence = {}
+        if interval := self._create_daily_interval(counts, days, cursors):
+            evidence[DAILY_SOURCE] = Evidence(intervals=(interval,))
         self._is_suspected = False
         if scored := self._slot_scorer.score_slots(
             publication, mirrors, incidents, days, fault, self._late_rows
         ):
             end, scores = scored
             self._is_suspected = max(each.deviation for each in scores.values()) > SUSPECT_DEVIATION
-            intervals[SLOT_SOURCE] = create_slot_interval(
-                scores, end, counts.snapshot, cursors.get(SLOT_SOURCE), incidents.is_flagged
-            )
-        evidence = {key: Evidence(intervals=(each,)) for key, each in intervals.items() if each}
+            cursor = cursors.get(SLOT_SOURCE)
+            start = cursor.time // SLOT_SECONDS if cursor and cursor.time else end - 1
+            has_gap = incidents.is_flagged and end - start > MAX_SKIPPED_SLOT_COUNT
+            windows = self._slot_scorer.replay_slots(start) if has_gap else [scored]
+            if intervals := create_slot_intervals(
+                windows, start, counts.snapshot, incidents.is_flagged
+            ):
+                evidence[SLOT_SOURCE] = Evidence(intervals=intervals)
         if not incidents.is_flagged:
             return Findings(evidence)
         found = [*self._slot_scorer.iter_disagreements(publication, incidents.open_slot)]

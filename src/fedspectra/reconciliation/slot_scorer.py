@@ -13,41 +13,29 @@ from fedspectra.reconciliation.comparison import (
     ScaledPairs,
     compare_pairs,
     compute_total_effects,
-    get_shared_effect,
     scale_pairs,
 )
-from fedspectra.reconciliation.daily_faults import DailyFault, DailySums
+from fedspectra.reconciliation.daily_faults import DailyFault
 from fedspectra.reconciliation.days import DailyComparison
 from fedspectra.reconciliation.disagreements import iter_hourly_disagreements
 from fedspectra.reconciliation.incidents import IncidentSummary
 from fedspectra.reconciliation.lateness import (
     MAX_UNFILTERED_SHARE,
     LateRowFilter,
-    compute_late_deficits,
 )
 from fedspectra.reconciliation.links import Mirror, Publication
 from fedspectra.reconciliation.marks import mark_effects
-from fedspectra.reconciliation.pair_trends import count_silent_rows, find_excluded_pairs
 from fedspectra.reconciliation.pairs import Pairs, collect_pairs
-from fedspectra.reconciliation.recent_slots import collect_slots
 from fedspectra.reconciliation.series import HOUR_SLOTS, IRREGULAR, SLOT_COUNT, Series
 from fedspectra.reconciliation.slot_fit import SlotFit, fit_slots
-from fedspectra.reconciliation.slot_scores import (
-    Tolerances,
-    score_counts,
-    score_silences,
-)
 from fedspectra.reconciliation.surges import find_surges
+from fedspectra.reconciliation.window_scorer import WindowScorer
 from fedspectra.reconciliation.windows import SlotScore
 
 REFIT_SLOT_COUNT = 3 * HOUR_SLOTS
 MAX_CHANGED_SHARE = 0.15
 """Fewer references with a new history wait for the next regular fit."""
 REVISED_SLOT_COUNT = 3
-CORRECTION_ERROR = 0.4
-INHERITED_DECAY = 0.5
-DEFAULT_DAILY_DISPERSION = 0.7
-TREND_SLOT_COUNT = 6 * HOUR_SLOTS
 
 
 class SlotScorer:
@@ -59,6 +47,7 @@ class SlotScorer:
         self._histories: set[tuple[Mirror, int]] = set()
         self._fitted_end = 0
         self._scored: tuple[int, dict[str, SlotScore]] | None = None
+        self._window_scorer: WindowScorer | None = None
         self.marks: Series | None = None
         """The `MARKS` that the bank's effects give. The object is replaced only if they change."""
 
@@ -120,35 +109,19 @@ class SlotScorer:
             scaled = scale_pairs(pairs, model)
             pairs = find_surges(pairs, scaled)[0]
             self._mark_slots(pairs, scaled, compare_pairs(pairs, scaled, model), is_late, end)
-        pairs = collect_pairs(publication, mirrors, fit.is_instant, end - TREND_SLOT_COUNT, end)
-        pairs.priors[is_in_doubt] = 0
-        scaled = scale_pairs(pairs, model)
-        pairs, surge_factors = find_surges(pairs, scaled)
-        result = compare_pairs(pairs, scaled, model, find_excluded_pairs(pairs, scaled, model))
-        self._mark_slots(pairs, scaled, result, is_late, end)
-        ages = (slots.end - 1 - np.arange(end - TREND_SLOT_COUNT, end)).clip(0, 16)
         late_shares = np.maximum(late_shares, (0, fit.late_credit_share * (not fit.is_filtered)))
-        recent = collect_slots(
-            result,
-            pairs,
-            surge_factors,
-            counts.late_share / 2.0**ages,
-            fit.baseline,
-            # An incident of a wrong clock can have ended in the future.
-            end - incidents.closed_slot if incidents.closed_slot <= slots.end else SLOT_COUNT,
+        self._window_scorer = WindowScorer(
+            publication, fit, incidents, days, late_shares, is_in_doubt
         )
-        tolerances = Tolerances(
-            inherited_effect=_find_inherited_effect(fit, incidents, days.sums),
-            daily_dispersion=days.limits.dispersion if days.limits else DEFAULT_DAILY_DISPERSION,
-            late_deficits=compute_late_deficits(late_shares),
-            copy_rate=incidents.copy_rate,
-            routines=fit.routines.select_slots(end - 1 - np.arange(len(recent.effects))),
-        )
-        scores = score_counts(recent, fit.baseline, tolerances, incidents.is_flagged)
-        silent_rows = count_silent_rows(pairs, scaled, model)
-        scores["missing_counterparties"] = score_silences(silent_rows, fit.baseline)
-        self._scored = end, scores
+        window = self._window_scorer.score_window(end)
+        self._mark_slots(window.pairs, window.scaled, window.result, is_late, end)
+        self._scored = end, window.scores
         return self._scored
+
+    def replay_slots(self, start: int) -> list[tuple[int, dict[str, SlotScore]]]:
+        """Return `WindowScorer.replay_windows` from `start` to the last result of `score_slots`."""
+        assert self._scored and self._window_scorer
+        return self._window_scorer.replay_windows(start, self._scored[0])
 
     def iter_disagreements(
         self, publication: Publication, first_slot: int | None
@@ -183,25 +156,6 @@ class SlotScorer:
         if end != previous.end or (values[:, -length:] != marks[:, -length:]).any():
             values[:, -length:] = marks[:, -length:]
             self.marks = Series(end, values)
-
-
-def _find_inherited_effect(
-    fit: SlotFit, incidents: IncidentSummary, daily: DailySums | None
-) -> float:
-    """Return the effect over whole days that the baseline of `fit` may treat as normal."""
-    if daily is None:
-        return 0.0
-    if fit.corrections.any():
-        return float(get_shared_effect(CORRECTION_ERROR * fit.corrections))
-    is_healthy = np.ones(len(daily.days), np.bool_)
-    for each in incidents.faulty_slots:
-        is_healthy &= daily.days < each.start // SLOTS_PER_DAY
-    is_healthy |= daily.days > max(incidents.explained_days)
-    # Rows in flight, as over a weekend, make single days imprecise.
-    weights = (is_healthy | bool(incidents.accepted))[:, None] / daily.variances
-    weights *= INHERITED_DECAY ** np.arange(len(weights))[:, None]
-    effects = daily.differences / (daily.sizes + 1) - daily.common_effects
-    return float(get_shared_effect((weights * effects).sum(axis=0) / (weights.sum(axis=0) + 1e-9)))
 
 
 def _find_comparable_end(
