@@ -128,3 +128,16 @@ Eight fixes had no test. Each now has one, which failed when its fix was reverte
 | A lagging replica's 404; the cost of status polls; a revoked key as a duplicate client | `coordinator/api/test_bank_requests.py` |
 | `renew-banks` and an expired bank; the renewed date | `operator/test_bulk_administration.py` |
 | The refusal of 0.3's `update` incident | `coordinator/test_faulty_updates.py` |
+
+## The live upgrade from 0.4
+
+`python -m tests.upgrade.scenario`, seed 5, on five cores of a loaded machine.
+
+| Source | Result |
+|---|---|
+| ae6b17c7 | It ended at the drop, because upgraded banks had a `stale` incident. That was the harness: 0.4's clients read the real clock and 0.5's the replayed one, so each upgrade seemed an hour's silence. Both now read the replayed one |
+| 13de7c9a | 61 of 62 checks passed, in 18 minutes. Only the three faults were incidents, and each bank had every true row once |
+
+The failed check requires that matching shows the phantoms within 7 parts. The stream flagged them after 3, and the counts showed them after 4. A part has about
+4 phantom credits from other banks. Replayed in lockstep, matching needed 5, 5 and 10 parts under 0.4 and 8, 6 and 6 under 0.5, each with other random keys. With fixed keys both needed 6,
+and 7 and 8 if the counterparties were one part behind. So the check depends on the keys in both releases. It was left unchanged, and the scenario was not repeated.
