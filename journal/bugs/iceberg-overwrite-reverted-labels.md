@@ -11,7 +11,7 @@ it counts as a rewrite too. The result is that of a Delta table: the corrections
 
 Taking every append after a deletion for a rewrite was rejected, because a routine expiry of old rows would then turn corrections into conflicts.
 
-**Not covered.** A deletion and an append that are committed separately are an append, as in Delta. A file that release 0.4 has ingested as an append stays one until `state/row-order` and `state/graphs` are deleted.
+**Not covered.** See [separate commits](reloaded-table-reverted-labels.md) and [overwrites that release 0.4 has ingested](upgrade-keeps-reverted-iceberg-labels.md).
 
 **Cost.** At a first start, the oldest unexpired append orders its rows like a rewrite.
 

@@ -42,3 +42,22 @@ def test_pin_and_its_end_reach_other_processes(machine, monkeypatch, function_na
     receive_pin(None)
     assert serving_gate.load_serving_version().version == accepted.version
     assert GateFiles(standby.state).read_pin().accepted_version == 22
+
+
+@pytest.mark.xfail(
+    reason="the lock that announces the pin ends with the client",
+    raises=AssertionError,
+    strict=True,
+)
+def test_pin_reaches_a_process_that_starts_after_the_client_has_stopped(machine, monkeypatch):
+    standby = Machine(machine.bank, "standby")
+    standby.exchange_directives()
+    directives.record_pin(machine.state, 22)
+    machine.exchange_directives()
+    monkeypatch.setattr(directives, "write_record", Mock(side_effect=OSError(errno.ENOSPC, "full")))
+    participant = SimpleNamespace(is_standby=True, request_record=machine.bank.request_record)
+    exchange = DirectiveExchange(standby.config, participant, SimpleNamespace(is_shared=True))
+    with pytest.raises(OSError, match="full"):
+        asyncio.run(exchange.run(Health()))
+    exchange._pin_lock = None  # The kernel releases it at the client's exit.
+    assert GateFiles(standby.state).read_pin().version == 22

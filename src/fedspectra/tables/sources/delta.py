@@ -153,15 +153,23 @@ def _read_deleted_rows(table: Any) -> dict[str, bytes]:
 
 @lru_cache(maxsize=8)
 def _read_commits(log_files: frozenset[Part]) -> dict[str, _Origin]:
-    """Return the origin of each path that one of `log_files` adds."""
+    """Return the origin of each path that one of `log_files` adds.
+
+    DELETE, UPDATE, MERGE and OPTIMIZE remove files in the commit that adds their replacements. The
+    removal of all files that the log shows counts as part of the next commit that adds any.
+    """
     commits = sorted(
         (p for p in log_files if _COMMIT_NAME.fullmatch(p.relative_name)), key=attrgetter("name")
     )
     positions: dict[str, _Origin] = {}
-    sequence = 0
+    sequence, live_paths, is_emptied = 0, set[str](), False
     with ThreadPoolExecutor(_REQUEST_THREAD_COUNT) as pool:
         map_commits = pool.map if commits and commits[0].is_remote else map
-        for added, is_rewrite in map_commits(_read_commit, commits):
+        for added, removed_paths in map_commits(_read_commit, commits):
+            is_rewrite = is_emptied or bool(removed_paths)
+            live_paths -= removed_paths
+            live_paths.update(added)
+            is_emptied = is_rewrite and not live_paths
             # Unlike the version, the logged time of a file outlasts the cleanup of its commit.
             sequence = max([sequence + 1, *(each.modification_time for each in added.values())])
             # A deletion vector adds a file again, which keeps its first commit.
@@ -196,17 +204,14 @@ def _find_append_start(log_files: frozenset[Part]) -> float:
 
 
 @lru_cache(maxsize=1 << 16)
-def _read_commit(commit: Part) -> tuple[dict[str, _FileAction], bool]:
-    """Return the files that `commit` adds by their paths, and whether it removes any.
-
-    DELETE, UPDATE, MERGE and OPTIMIZE remove files in the commit that adds their replacements.
-    """
+def _read_commit(commit: Part) -> tuple[dict[str, _FileAction], set[str]]:
+    """Return the files that `commit` adds by their paths, and the paths that it removes."""
     try:
         actions = msgspec.json.Decoder(_Action).decode_lines(commit.open().read())
     except msgspec.DecodeError as error:
         raise InputError(f"{commit.name}: invalid Delta log ({error}). Copy it again.") from error
     added = {_decode_path(each.add.path): each.add for each in actions if each.add}
-    return added, any(action.remove for action in actions)
+    return added, {_decode_path(each.remove.path) for each in actions if each.remove}
 
 
 def _decode_path(uri: str) -> str:

@@ -183,7 +183,8 @@ def _find_appends(table: Table) -> set[int]:
     """Return the ids of the snapshots whose transactions are known to have removed no rows.
 
     PyIceberg overwrites with a deletion and an append in one transaction. Only the metadata log
-    shows whether a snapshot was published without its child.
+    shows whether a snapshot was published without its child. The deletion of all rows counts as
+    part of the next transaction.
     """
     snapshots = sorted(table.snapshots(), key=attrgetter("sequence_number", "timestamp_ms"))
     by_id = {each.snapshot_id: each for each in snapshots}
@@ -197,6 +198,8 @@ def _find_appends(table: Table) -> set[int]:
             is_append = start < stop or parent.snapshot_id in append_ids
             if not start and parent.summary:  # The log may have lost the parent's entry.
                 is_append |= parent.summary.operation in (Operation.APPEND, Operation.REPLACE)
+            if parent.summary and parent.summary["deleted-records"]:
+                is_append &= parent.summary["total-records"] != "0"
         else:  # A parent that has expired may have been a deletion.
             is_append = not snapshot.parent_snapshot_id and (snapshot.sequence_number or 0) <= 1
         if is_append:
