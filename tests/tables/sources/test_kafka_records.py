@@ -420,3 +420,18 @@ def test_redelivery_of_most_labels_is_no_conflict(bank):
     for count in (50, 45):
         graph = bank.ingest_records([{"account_id": i, "label": 1} for i in range(count)], "labels")
     assert (graph.labels.tolist(), bank.store.read_problems()) == ([1] * 50, ())
+
+
+def test_record_after_the_change_of_columns_shows_the_other_meaning_too(bank):
+    bank.ingest_records([{"src": 1, "dst": 2, "amount": 3}])
+    bank.set_options(columns={"amount": "euros"})
+    assert bank.read_amounts() == [3]
+    graph = bank.ingest_records([{"src": 1, "dst": 2, "amount": 1, "euros": 2}])
+    assert str([x for each in graph.iter_transfers() for x in each.amount.tolist()]) == "[nan, 2.0]"
+
+
+@pytest.mark.parametrize("value", [2, "2.00"])
+def test_equal_numbers_of_different_types_keep_the_earlier_key(bank, value):
+    bank.ingest_records(create_transfers([1.5]) + create_transfers([2], value=value))
+    bank.set_options(columns={"amount": "value"})
+    assert bank.read_amounts() == [1.5, 2]

@@ -28,7 +28,11 @@ from fedspectra.tables.source import TableOptions
 from fedspectra.tables.sources.kafka_log import TopicLog, describe_message
 from fedspectra.tables.sources.kafka_overlap import restart_log, skip_spooled_records
 from fedspectra.tables.sources.kafka_records import DecodedMessages, decode_messages
-from fedspectra.tables.sources.key_aliases import parse_renamed_keys, update_key_aliases
+from fedspectra.tables.sources.key_aliases import (
+    parse_renamed_keys,
+    remove_conflicting_keys,
+    update_key_aliases,
+)
 from fedspectra.tables.sources.spool import POSITION_COLUMNS, OffsetRanges, Spool
 from fedspectra.tables.sources.spool_erasure import ErasureFilter, erase_rows, get_topic_end
 from fedspectra.tables.sources.spooled_table import (
@@ -92,6 +96,7 @@ class KafkaSource:
                 self._update_key_aliases(spool)
                 if not 0 <= time.time() - spool.record.updated_at < self._interval:
                     self._update_spool(spool)
+                    self._update_key_aliases(spool)
                 return self._list_spool(spool)
         except (KafkaException, OSError, pl.exceptions.PolarsError) as error:
             raise InputError(
@@ -273,6 +278,7 @@ class KafkaSource:
             times = decoded.rows[POSITION_COLUMNS[2]]
             name = spool.add_part(self._remove_erased_rows(decoded, spool), times[0], times[-1])
             state.part_offsets[name] = decoded.offsets
+            remove_conflicting_keys(spool, name)
         malformed = decoded.positions.filter(~pl.col("is_object"))["partition", "offset"]
         state.malformed_count += len(malformed)
         for partition, offset in malformed.tail(_REPORTED_OFFSET_COUNT).rows():

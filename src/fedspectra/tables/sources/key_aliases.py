@@ -4,7 +4,7 @@ A spooled record cannot be corrected. So after a change of the option `columns`,
 role's new key keeps its earlier one, unless a record shows that the two have different meanings.
 """
 
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 
 from fedspectra.tables.columns import Header, normalize_name
 from fedspectra.tables.source import (
@@ -45,8 +45,8 @@ def update_key_aliases(spool: Spool, options: TableOptions, renamed: Mapping[str
     for role, key in keys.items():
         if key:
             if (earlier := role_keys.get(role, []))[-1:] != [key]:
-                earlier = [e for e in earlier if e != key and not _has_other_values(spool, e, key)]
-                role_keys[role] = [*earlier, key]
+                names = spool.record.parts.keys() - spool.list_damaged_names() if earlier else ()
+                role_keys[role] = _select_equivalent_keys(spool, names, earlier, key)
             unread = {*role_keys[role]} - read_keys - {*map(normalize_name, options.ignore)}
             aliases |= dict.fromkeys(sorted(unread), key)
     for new_key, key in renamed.items():
@@ -59,11 +59,24 @@ def update_key_aliases(spool: Spool, options: TableOptions, renamed: Mapping[str
     return is_changed
 
 
-def _has_other_values(spool: Spool, first_key: str, second_key: str) -> bool:
-    """Return whether a spooled record has different values for the two keys."""
-    for name in spool.record.parts.keys() - spool.list_damaged_names():
+def remove_conflicting_keys(spool: Spool, part_name: str) -> None:
+    """Remove the `role_keys` of `spool` that the new part `part_name` shows another meaning of."""
+    role_keys = spool.record.topic.role_keys
+    for role, keys in role_keys.items():
+        role_keys[role] = _select_equivalent_keys(spool, [part_name], keys, keys[-1])
+
+
+def _select_equivalent_keys(
+    spool: Spool, part_names: Collection[str], earlier_keys: list[str], key: str
+) -> list[str]:
+    """Return the `earlier_keys` whose values equal those of `key` in the parts, and then `key`."""
+
+    def has_other_values(name: str, earlier_key: str) -> bool:
         header = Header(name, spool.list_columns(name))
-        first, second = (header.list_spellings(key) for key in (first_key, second_key))
-        if first and second and has_conflict(*spool.read_part(name, [first[0], second[0]])):
-            return True
-    return False
+        first, second = (header.list_spellings(each) for each in (earlier_key, key))
+        return bool(first and second) and has_conflict(
+            *spool.read_part(name, [first[0], second[0]])
+        )
+
+    others = (each for each in earlier_keys if each != key)
+    return [*(e for e in others if not any(has_other_values(n, e) for n in part_names)), key]

@@ -63,9 +63,12 @@ def count_keys(rows: pl.DataFrame, used_names: Collection[str]) -> KeyCounts:
 
 def has_conflict(first: pl.Series, second: pl.Series) -> bool:
     """Return whether a row has different values in the two columns."""
-    if first.dtype != second.dtype:
-        first, second = first.cast(pl.String), second.cast(pl.String)
-    return bool((first != second).any())
+    if first.dtype == second.dtype:
+        return bool((first != second).any())
+    # A column's type depends on the other records of its part, so 2 equals 2.0 and "2.00".
+    dtype = pl.Float64 if pl.Float64 in (first.dtype, second.dtype) else pl.String
+    is_different = first.cast(dtype, strict=False).ne_missing(second.cast(dtype, strict=False))
+    return bool((is_different & first.is_not_null() & second.is_not_null()).any())
 
 
 def find_renamed_keys(parts: Sequence[KeyCounts], ignored: Collection[str]) -> list[RenamedKey]:
