@@ -14,7 +14,8 @@ from benchmarks.matching.network import START_TIME, MatchingNetwork
 from benchmarks.matching.replay import START_ROUND_COUNT, SnapshotSeries
 from fedspectra.reconciliation.timeline import build_timeline
 
-HISTORY_DAY_COUNT, STEP_COUNT = 2, 20
+HISTORY_DAY_COUNT, RESTART_STEP = 2, 21
+STEP_COUNT = RESTART_STEP + START_ROUND_COUNT - 1
 ACCOUNT_COUNT = 10_000
 
 
@@ -62,6 +63,8 @@ def main() -> None:
     network = MatchingNetwork(series)
     gc.disable()  # A collection would charge the hub for the objects of all banks.
     for step in range(STEP_COUNT + 1):
+        if step == RESTART_STEP:
+            network.restart_bank("hub")
         graphs = {name: each.get_snapshot(step) for name, each in series.items()}
         timelines = {name: build_timeline(each) for name, each in graphs.items()}
         evidence = network.run_round(step, graphs, {}, timelines=timelines)["hub"]
@@ -71,8 +74,9 @@ def main() -> None:
     result = {
         "start_bytes": sum(sizes[:START_ROUND_COUNT]),
         "start_cpu_seconds": round(sum(seconds[:START_ROUND_COUNT]), 2),
-        "max_round_bytes": max(sizes[START_ROUND_COUNT:]),
-        "max_round_cpu_seconds": round(max(seconds[START_ROUND_COUNT:]), 3),
+        "max_round_bytes": max(sizes[START_ROUND_COUNT:RESTART_STEP]),
+        "max_round_cpu_seconds": round(max(seconds[START_ROUND_COUNT:RESTART_STEP]), 3),
+        "restart_bytes": sum(sizes[RESTART_STEP:]),
     }
     print(json.dumps(result))
 

@@ -10,8 +10,6 @@ import pytest
 
 from benchmarks.matching.network import START_TIME
 from fedspectra.coordinator.mailbox import Mailbox
-from fedspectra.graph.transfers import TransferPart
-from fedspectra.matching.checkpoints import Checkpoints
 from fedspectra.matching.history_rows import (
     HISTORY_SLOTS,
     HistoryRows,
@@ -20,7 +18,6 @@ from fedspectra.matching.history_rows import (
 )
 from fedspectra.matching.keys import PairKey
 from fedspectra.matching.ledger import PEER
-from fedspectra.matching.peers import Peer
 from fedspectra.matching.sampling import RowSampler
 from fedspectra.protocol.evidence import DAY_SECONDS, SLOT_SECONDS
 from fedspectra.reconciliation.session import Bundle
@@ -183,9 +180,9 @@ def assert_all_rows_have_matched(start):
 
 @pytest.mark.parametrize(
     ("event", "history_count"),
-    [("restart", 3), ("downtime", 3), ("correction", 6), ("two_restarts", 6)],
+    [("restart", 6), ("downtime", 6), ("correction", 6), ("two_restarts", 10)],
 )
-def test_restarted_bank_sends_its_history_again_only_if_that_has_changed(event, history_count):
+def test_pairs_of_a_restarted_bank_exchange_their_histories_once(event, history_count):
     start = Start().run_steps(range(6))
     series, first_step = start.series["banka"], 6
     if event == "downtime":
@@ -204,14 +201,14 @@ def test_restarted_bank_sends_its_history_again_only_if_that_has_changed(event, 
     assert all(first_step + 3 in start.scored_steps[name] for name in start.series)
 
 
-def test_rows_that_arrive_with_the_next_sessions_first_envelope_are_kept():
+def test_rows_that_arrive_with_the_next_sessions_first_envelope_are_matched():
     start = Start().run_steps(range(6))
     start.get_delay = lambda step, kinds: max(8 - step, 0)
     # The peers get the rows of step 6 together with the first envelope of the new session.
     start.run_steps([6]).network.sessions["banka"].matching._exchange = None
     start.counts.clear()
     start.run_steps(range(7, 14))
-    assert start.counts["hashes"] == BANK_COUNT - 1
+    assert start.counts["hashes"] == 2 * (BANK_COUNT - 1)
     assert_all_rows_have_matched(start)
 
 
@@ -241,42 +238,3 @@ def test_delayed_envelopes_of_ended_sessions_do_not_stop_matching(delayed_step, 
     latest_rows = ledger.rows[ledger.rows["slot"] == START_TIME // SLOT_SECONDS + 17]
     assert len(set(latest_rows["peer"][latest_rows["holder"] == PEER])) == BANK_COUNT - 1
     assert_all_rows_have_matched(start)
-
-
-@pytest.mark.parametrize(
-    ("change", "expected_row"),
-    [("none", 120), ("expiry", 110), ("old_part", 120), ("recent_part", None), ("secret", None)],
-)
-def test_checkpoint_depends_on_the_parts_of_the_last_seven_days(change, expected_row):
-    def create_checkpoints(days, changed_day=None, secret=b"a"):
-        parts = [
-            TransferPart("", f"{day} {day == changed_day}", 10 * index, 10 * index + 10)
-            for index, day in enumerate(days)
-        ]
-        times = np.repeat(days, 10) * float(DAY_SECONDS)
-        graph = SimpleNamespace(transfer_parts=parts, get_column=lambda name: times)
-        return Checkpoints(graph, (), secret)
-
-    peer = Peer(0, "bankb", ("BANKB",), key=PairKey(bytes(32), "banka", "bankb"))
-    checkpoint = create_checkpoints(range(-2, 10)).compute_latest(peer)
-    later = create_checkpoints(
-        range(-1 if change == "expiry" else -2, 12),
-        {"old_part": -1, "recent_part": 3}.get(change),
-        b"b" if change == "secret" else b"a",
-    )
-    assert later.find_row(peer, checkpoint) == expected_row
-
-
-def test_checkpoint_depends_on_a_long_part_that_is_sorted_newest_first():
-    def create_checkpoints(first_digest):
-        days = [*range(20, 0, -1), 21, 22, 23]
-        parts = [TransferPart("", first_digest, 0, 20)]
-        parts += [TransferPart("", str(row), row, row + 1) for row in (20, 21, 22)]
-        times = np.array(days) * float(DAY_SECONDS)
-        graph = SimpleNamespace(transfer_parts=parts, get_column=lambda name: times)
-        return Checkpoints(graph, (), b"a")
-
-    peer = Peer(0, "bankb", ("BANKB",), key=PairKey(bytes(32), "banka", "bankb"))
-    checkpoint = create_checkpoints("faulty").compute_latest(peer)
-    assert create_checkpoints("faulty").find_row(peer, checkpoint) == 23
-    assert create_checkpoints("corrected").find_row(peer, checkpoint) is None

@@ -128,6 +128,7 @@ def test_offer_needs_the_certified_key_of_the_named_bank(consortium):
         (2, 99),
         (3, [5]),
         (7, -1),
+        (7, 0),
         (8, [0, 0, b""]),
         (9, [[0, 0, 0, False, False, b"x"]]),
         (9, b""),
@@ -164,13 +165,8 @@ def test_peer_cannot_get_further_hashes_with_a_second_key_under_its_certificate(
         network.keys["banka"].derive_pair_key("banky", second_offer)
 
 
-@pytest.mark.xfail(
-    reason="only a bank with unchanged rows continues its streams",
-    raises=AssertionError,
-    strict=True,
-)
 def test_sizes_do_not_show_whether_the_rows_of_a_restarted_bank_have_changed():
-    sizes = []
+    sizes, links = [], [("banka", "bankb"), ("bankb", "banka")]
     for is_corrected in (False, True):
         run = Consortium(payments=create_payments(3, 40, 10)).run_steps(5)
         series = run.series["banka"]
@@ -178,5 +174,6 @@ def test_sizes_do_not_show_whether_the_rows_of_a_restarted_bank_have_changed():
             series.parts = (series.parts[0]._replace(digest="new"), *series.parts[1:])
         run.network.restart_bank("banka")
         run.traffic.clear()
-        sizes.append(max(map(len, list_ciphertexts(run.run_steps(10), "banka", "bankb"))))
-    assert sizes[0] == sizes[1]
+        run.run_steps(10)
+        sizes.append([[*map(len, list_ciphertexts(run, *each))] for each in links])
+    assert all(sizes[0]) and sizes[0] == sizes[1]

@@ -29,8 +29,8 @@ _STATUS_DELAY_SLOTS = 2
 class Channel:
     """This bank's end of the exchange with one peer.
 
-    A stream belongs to one session of each bank, and starts with the sender's history, or with its
-    rows after those that the recipient has from an earlier stream. An envelope after a gap is
+    A stream belongs to one session of each bank, and starts with the sender's history, also after
+    a restart: sending less would reveal that the rows have not changed. An envelope after a gap is
     dropped with its status, so a lost envelope makes no row due.
 
     The mailbox keeps a pair's order, so only a later envelope proves a loss. A timeout therefore
@@ -40,31 +40,25 @@ class Channel:
     Args:
         level: The least sampling level that this bank accepts.
         key_kinds: The kinds of hashes that this bank can compute.
-        can_resume: Whether the peer may keep what it has from an earlier channel.
         slot: The present slot.
     """
 
-    def __init__(self, level: int, key_kinds: tuple[int, ...], can_resume: bool, slot: int) -> None:
+    def __init__(self, level: int, key_kinds: tuple[int, ...], slot: int) -> None:
         self._session, self._peer_session = 1 + secrets.randbelow((1 << 32) - 1), 0
         self._former_sessions: deque[int] = deque(maxlen=8)
         self._former_session_rounds: set[int] = set()
         """The rounds in which those have sent an envelope, since the present session's latest."""
         self._own_level = self.level = level
-        self.own_key_kinds = key_kinds
-        self.key_kinds: tuple[int, ...] = ()
-        """Those that are matched. The owner narrows them when it gets the history."""
-        self._can_resume, self._first_slot = can_resume, slot
+        self.own_key_kinds, self._first_slot = key_kinds, slot
         self.answered_slot = slot
         """The latest accepted envelope was created after the peer had read one of this slot."""
-        self._peer_checkpoint: int | None = None
-        """The end of the peer's rows that have arrived, also in its earlier sessions."""
         self._round_count, self._idle_round_count, self._retry_rounds = 0, 0, RETRY_ROUNDS
         self._reset_streams()
 
     def _reset_streams(self) -> None:
+        self.key_kinds = self.own_key_kinds
+        """The kinds that this bank asks for. The owner narrows them once it has the history."""
         self.peer_key_kinds: tuple[int, ...] = ()
-        self.resume_checkpoint: int | None = None
-        """The peer has the bank's rows up to this, so that the later ones can replace a history."""
         self.sent_count = self.received_count = self._reported_count = 0
         self._unacknowledged: dict[int, tuple[Status, list[Group] | bytes, int]] = {}
         """By sequence number: an envelope's `status`, `rows` and `received_count`."""
@@ -82,13 +76,8 @@ class Channel:
 
     @property
     def is_streaming(self) -> bool:
-        """Whether the peer's history has arrived, and its rows can still continue that."""
-        return self._peer_checkpoint is not None
-
-    @property
-    def requested_key_kinds(self) -> tuple[int, ...]:
-        """The kinds that this bank asks for."""
-        return self.key_kinds if self.received_count else self.own_key_kinds
+        """Whether the history of the peer's present session has arrived."""
+        return self.received_count > 0
 
     @property
     def is_broken(self) -> bool:
@@ -114,12 +103,10 @@ class Channel:
         if envelope.session != self._peer_session:
             is_misaddressed = envelope.peer_session not in (0, self._session)
             if is_misaddressed and (self.received_count or not self.is_open):
-                self._must_reply = True  # A running session answers, with its checkpoint.
+                self._must_reply = True  # Only a running session answers.
                 return False
             self._former_sessions.append(self._peer_session)
-            if (level := max(self._own_level, envelope.level)) != self.level:
-                self._peer_checkpoint = None
-            self._peer_session, self.level = envelope.session, level
+            self._peer_session, self.level = envelope.session, max(self._own_level, envelope.level)
             self._reset_streams()
             self.peer_key_kinds = self.own_key_kinds
         if envelope.peer_session != self._session:
@@ -128,7 +115,6 @@ class Channel:
                 self.peer_key_kinds = envelope.key_kinds
             return False
         self.peer_key_kinds = envelope.key_kinds
-        self.resume_checkpoint = envelope.peer_checkpoint if self._can_resume else None
         self.answered_slot = self._first_slot
         for sequence in [each for each in self._unacknowledged if each < envelope.received_count]:
             self.answered_slot = self._unacknowledged.pop(sequence)[0].slot
@@ -139,12 +125,8 @@ class Channel:
             self._request = RESEND_REQUEST + envelope.resend_count
         if envelope.sequence != self.received_count or envelope.status is None:
             return False
-        if isinstance(envelope.rows, list) and not self.is_streaming:
-            return False
-        if isinstance(envelope.rows, bytes):
-            self.key_kinds = self.own_key_kinds
         self.received_count += 1
-        self._request, self._peer_checkpoint = NO_REQUEST, envelope.status.checkpoint
+        self._request = NO_REQUEST
         if envelope.rows:
             self._due_slot = envelope.status.slot + _STATUS_DELAY_SLOTS
         return True
@@ -207,12 +189,11 @@ class Channel:
             self._session,
             self._peer_session,
             self._own_level,
-            self.requested_key_kinds,
+            self.key_kinds,
             received_count,
             self._request,
             self._resend_count,
             sequence,
             status,
             rows,
-            None if self.received_count else self._peer_checkpoint,
         )

@@ -36,8 +36,6 @@ class Status(msgspec.Struct, frozen=True, array_like=True):
     shares: Annotated[bytes, Meta(min_length=_SHARE_COUNT, max_length=_SHARE_COUNT)]
     """See `SHARES_SHAPE`."""
     episodes: Annotated[tuple[Episode, ...], Meta(max_length=MAX_EPISODE_COUNT)]
-    checkpoint: _Count = 0
-    """The end of the rows that the sender has sent with this status: see `Checkpoints`."""
     leading_code: Annotated[int, Meta(ge=0, lt=CODE_COUNT)] = 0
     """The code of the sender's `CollectorTable.compute_leading_share`."""
 
@@ -64,7 +62,7 @@ class Group(msgspec.Struct, frozen=True, array_like=True, gc=False):
             raise ValueError(f"hashes has {len(self.hashes)} bytes; expected an even number")
 
 
-class Envelope(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
+class Envelope(msgspec.Struct, frozen=True, array_like=True):
     """One message of a `Channel`."""
 
     session: _Count
@@ -85,14 +83,12 @@ class Envelope(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True)
     """0 for the history. An envelope without a status has that of the next one with a status."""
     status: Status | None
     rows: list[Group] | bytes
-    """The history is the result of `encode_history`, or the groups after `peer_checkpoint`."""
-    peer_checkpoint: _Count | None = None
-    """The last one of the recipient's former session, if the sender can continue from there."""
+    """The history is the result of `encode_history`."""
 
     def __post_init__(self) -> None:
+        if isinstance(self.rows, bytes) != self.is_history:
+            raise ValueError("rows must be bytes if and only if the envelope has the history")
         if isinstance(self.rows, bytes):
-            if not self.is_history:
-                raise ValueError("rows can be bytes only in an envelope with the history")
             decode_history(self.rows)
 
     @property

@@ -8,7 +8,6 @@ from msgspec.structs import replace
 
 from fedspectra.graph.version import Graph
 from fedspectra.matching.channel import Channel
-from fedspectra.matching.checkpoints import Checkpoints
 from fedspectra.matching.clocks import PeerClock, RowKinds
 from fedspectra.matching.collectors import CollectorTable
 from fedspectra.matching.envelopes import Envelope, Group, build_rows
@@ -39,7 +38,6 @@ class Exchange:
     Args:
         unjudged: See `Matcher`.
         open_faults: See `Matcher`.
-        conditions: See `Checkpoints`.
     """
 
     def __init__(
@@ -50,10 +48,7 @@ class Exchange:
         unjudged: UnjudgedPeriod,
         open_faults: dict[int, Fault],
         parameters: Parameters,
-        conditions: object,
     ) -> None:
-        self._conditions = conditions
-        self._checkpoints = Checkpoints(graph, conditions, directory.secret)
         self._directory, self._export_slot = directory, slot
         self._collectors = CollectorTable(graph.account_count)
         self.matcher = Matcher(slot, unjudged, open_faults, self._collectors, parameters)
@@ -96,9 +91,6 @@ class Exchange:
         directory, code_peers = self._directory, self._directory.map_codes(graph.bank_codes)
         has_export = start < graph.snapshot_row_count
         if (self._row_count, start) != (graph.snapshot_row_count,) * 2:
-            self._checkpoints = Checkpoints(
-                graph, self._conditions, directory.secret, self._checkpoints
-            )
             self._levels = None
         self.expired_row_count += (self._row_count or start) - start
         self._row_count = graph.snapshot_row_count
@@ -106,17 +98,11 @@ class Exchange:
         accepted = _accept_envelopes(envelopes, slot)
         channels = {peer: peer.channel for peer in directory.keyed_peers if peer.channel}
         requests = {
-            peer.index: Request(
-                peer.key, each.level, each.requested_key_kinds + each.peer_key_kinds
-            )
+            peer.index: Request(peer.key, each.level, each.key_kinds + each.peer_key_kinds)
             for peer, each in channels.items()
             if peer.key and each.is_open
         }
-        starting = {
-            peer.index: each[0]
-            for peer, each in accepted.items()
-            if isinstance(each[0].rows, bytes)
-        }
+        starting = {peer.index: each[0] for peer, each in accepted.items() if each[0].is_history}
         selected = {
             peer.index: requests[peer.index]
             for peer, each in channels.items()
@@ -146,50 +132,24 @@ class Exchange:
             awaited_count = len(requests) - len(streaming)
             idle_slot_count = slot - self._export_slot
             self.matcher.replace_peers(learned, known, slot, idle_slot_count, awaited_count)
-        if resumed := [
-            peer.index
-            for peer, stream in accepted.items()
-            if any(each.is_history and isinstance(each.rows, list) for each in stream)
-        ]:
-            self.matcher.resume_peers(resumed)
         # A history that this call has sampled has the rows of `export` already.
         self._add_rows(slot, export, accepted, starting.keys() & sampled.keys())
         kept = sampled if has_export else histories
-        awaiting = {peer.index for peer, each in channels.items() if not each.received_count}
+        awaiting = {peer.index for peer, each in channels.items() if not each.is_streaming}
         self._histories = {index: kept[index] for index in kept.keys() & awaiting}
 
         directory.request_keys(counterparties)
-        status, backlogs = self.matcher.get_status(known), self._sample_backlogs(graph, selected)
-        results = []
+        results, status = [], self.matcher.get_status(known)
         for peer, channel in channels.items():
             rows: list[Group] | bytes
-            if peer.index in sampled and not (channel.sent_count or peer.index in backlogs):
+            if peer.index in sampled and not channel.sent_count:
                 rows = encode_history(sampled[peer.index].rows, channel.peer_key_kinds)
             else:
-                groups = backlogs.get(peer.index, export.groups.get(peer.index, []))
+                groups = export.groups.get(peer.index, [])
                 rows = [each for each in groups if each.key_kind in channel.peer_key_kinds]
-            own_status = replace(status, checkpoint=self._checkpoints.compute_latest(peer))
-            created = channel.create_envelopes(own_status, rows, peer.name in deferred_names)
+            created = channel.create_envelopes(status, rows, peer.name in deferred_names)
             results += [(peer, each) for each in created]
         return results
-
-    def _sample_backlogs(
-        self, graph: Graph, requests: dict[int, Request]
-    ) -> dict[int, list[Group]]:
-        """Return the rows that replace the history, for the peers of `requests` that can resume."""
-        by_start: dict[int, dict[int, Request]] = defaultdict(dict)
-        for index, request in requests.items():
-            peer = self._directory.peers[index]
-            assert peer.channel is not None
-            checkpoint = None if peer.channel.sent_count else peer.channel.resume_checkpoint
-            if checkpoint is not None and (start := self._checkpoints.find_row(peer, checkpoint)):
-                by_start[start][index] = request
-        backlogs: dict[int, list[Group]] = {}
-        code_peers = self._directory.map_codes(graph.bank_codes)
-        for start, selected in by_start.items():
-            groups = self._sampler.sample_backlog(graph, code_peers, selected, start)
-            backlogs |= {index: groups.get(index, []) for index in selected}
-        return backlogs
 
     def _replace_channels(self, graph: Graph, slot: int) -> list[int]:
         """Give a new channel to each peer that needs one.
@@ -212,7 +172,7 @@ class Exchange:
             self._levels = self._sampler.select_levels(graph, code_peers)
         for peer in peers:
             level = self._levels.get(peer.index, 0)
-            peer.channel = Channel(level, list_key_kinds(graph), peer.channel is None, slot)
+            peer.channel = Channel(level, list_key_kinds(graph), slot)
             peer.renewal_slot = None
         return list(self._levels)
 
@@ -245,7 +205,7 @@ class Exchange:
 def _accept_envelopes(
     envelopes: Sequence[tuple[Peer, Envelope]], slot: int
 ) -> dict[Peer, list[Envelope]]:
-    """Return, by sender, those of `envelopes` that follow its latest history, in order.
+    """Return, by sender, those of `envelopes` that continue its present stream, in order.
 
     Their slots are converted to the bank's clock, on which they have arrived in `slot`.
     """
@@ -253,7 +213,7 @@ def _accept_envelopes(
     for peer, envelope in envelopes:
         assert peer.channel is not None
         is_next = peer.channel.accept_envelope(envelope)
-        if not peer.channel.is_streaming or (is_next and isinstance(envelope.rows, bytes)):
+        if not peer.channel.is_streaming or (is_next and envelope.is_history):
             accepted.pop(peer, None)
         if is_next:
             assert envelope.status is not None

@@ -117,10 +117,6 @@ class Ledger:
         )
         return matches
 
-    def exclude_peers(self, peers: list[int]) -> None:
-        """Make the rows of `peers` no evidence. They can still match."""
-        self.rows["is_repeat"][np.isin(self.rows["peer"], peers)] = True
-
     def replace_peers(self, peers: list[int], unmatched: Records, slot: int) -> None:
         """Discard the rows of `peers`, and let later rows match their `unmatched` history."""
         self.rows["state"][np.isin(self.rows["peer"], peers)] = DISCARDED

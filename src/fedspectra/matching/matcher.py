@@ -180,10 +180,6 @@ class Matcher:
         for peer, (own_lag, peer_lag) in self._first_lags.items():
             self._lags.replace_peer(peer, (own_lag + slot_count, peer_lag))
 
-    def resume_peers(self, peers: list[int]) -> None:
-        """Keep the baseline of the restarted `peers`, which no longer explain any earlier row."""
-        self._ledger.exclude_peers(peers)
-
     def _search_batch(self, known: KnownFaults, awaited_count: int) -> NDArray[np.float64]:
         """Return `find_history_faults` of the latest histories, and record those faults."""
         pairs = [each for each in self._batch.values() if each.key_kind is not None]

@@ -45,8 +45,6 @@ class PeerDirectory:
 
     def __init__(self, key: BankKey) -> None:
         self._key = key
-        self.secret = key.derive_note_key().fingerprint
-        """A key that only the bank's own clients have."""
         self.peers: list[Peer] = []
         self.keyed_peers: list[Peer] = []
         self._peers_by_name: dict[str, Peer] = {}

@@ -160,18 +160,6 @@ class RowSampler:
         export = _split_groups(_sample_rows(graph, rows, requests, self._collectors), is_bulk)
         return export._replace(peers=np.flatnonzero(np.bincount(rows.peers)).tolist())
 
-    def sample_backlog(
-        self, graph: Graph, code_peers: Indices, requests: Mapping[int, Request], start: int
-    ) -> Mapping[int, list[Group]]:
-        """Return, by peer, the sample of the rows from `start`, which can only match."""
-        samples = [np.zeros((3, 0), np.int64)]
-        for first in range(start, graph.snapshot_row_count, _CHUNK_ROW_COUNT):
-            stop = min(first + _CHUNK_ROW_COUNT, graph.snapshot_row_count)
-            rows = _select_rows(graph, code_peers, first, stop)
-            rows.is_old[:] = True
-            samples.append(_sample_rows(graph, rows, requests, self._collectors))
-        return _split_groups(np.concatenate(samples, axis=1), np.zeros((1, 2), np.bool_)).groups
-
     def _find_bulk(
         self, counts: Indices, gaps: Indices, earlier_rates: NDArray[np.float64]
     ) -> tuple[BoolArray, NDArray[np.float64]]:

@@ -50,7 +50,7 @@ _NO_ROWS = "none of the sampled rows since its start is due at both banks and is
 class MatchingSession:
     """The matching state of the bank with `directory`. None of it is stored.
 
-    After a restart, a corrected part or an acceptance, the peers send their histories again.
+    After a restart, a corrected part or an acceptance, the banks exchange their histories again.
     """
 
     def __init__(self, directory: PeerDirectory, parameters: Parameters = PARAMETERS) -> None:
@@ -113,9 +113,7 @@ class MatchingSession:
             new_row_start = start if earlier_parts else graph.new_row_start
             unjudged = find_unjudged_period(graph, slot, latest_time, judged_time, new_row_start)
             faults = _list_open_faults(incidents, cursor)
-            exchange = Exchange(
-                self._directory, graph, slot, unjudged, faults, self._parameters, conditions
-            )
+            exchange = Exchange(self._directory, graph, slot, unjudged, faults, self._parameters)
         self._slot = slot = max(self._slot, slot)
         if not self._has_append and start < graph.snapshot_row_count:
             self._has_append = True
