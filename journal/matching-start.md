@@ -43,6 +43,7 @@ disagrees, which only the flagged bank may know. A length that is independent of
 5. **A restarted bank continues its streams** (`checkpoints.py`). Each status has a keyed hash of the sender's latest parts, which the peer returns to
    the next session. The peer keeps its baseline and its unmatched rows. Its earlier rows of the pair stop being evidence, as before, since the restarted bank
    no longer explains them. If 30% of the banks restart, 30% of the histories travel in place of 51%. It costs 5 bytes per live envelope.
+   **This was removed,** because it [showed whether the bank's rows had changed](bugs/restart-shows-changed-rows.md). The table's last column includes it.
 6. **`prepare` runs a tiny stream through the client's own components.** A hand-written list of kernels would miss their signatures.
 
 An early batch of a few histories is no longer searched for an old fault while most are still to come: 8 to 12 counterparties flag one healthy bank in 1,000.
@@ -56,7 +57,7 @@ round, and no other bank was (two runs, with 670 and 1,250 rows per round). Coun
 late rows during a session's first six exports. That guard stays: nothing else shows a bank's lateness then.
 
 ## Not done
-- **A correction still costs both directions,** now 2.9 MB each. The corrected bank has not kept its peers' histories. Digests per day would need such a copy, and
+- **A restart or a correction costs both directions,** now 2.9 MB each. The corrected bank has not kept its peers' histories. Digests per day would need such a copy, and
   it would be days old most of the time, since live rows have no timestamps.
 - **Counts take 4 bytes per slot.** Compressing them would make the size show their magnitude. Fixed widths would save about 0.13 GB, but need a negotiation with 0.4.
 - **Fewer days, rows or bits** change the detection. An unmatched debit of the last 7 days needs its full hash, or its credit is evidence of a fault.

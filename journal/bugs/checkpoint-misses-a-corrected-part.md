@@ -10,4 +10,4 @@ Found by a model that read `matching/checkpoints.py`, and confirmed by the test.
 
 **Cost.** One sample per part and session. A part with rows that are dated ahead stays in the checkpoint for longer, so its expiry during a restart costs a history.
 
-**Test.** `test_checkpoint_depends_on_a_long_part_that_is_sorted_newest_first`
+**Test.** None remains: the checkpoints were then [removed](restart-shows-changed-rows.md).

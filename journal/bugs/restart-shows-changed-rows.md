@@ -1,10 +1,9 @@
-# A restart shows whether the bank's rows have changed (open)
+# A restart showed whether the bank's rows had changed
 
 Found by a model that compared the privacy section of `docs/matching.md` with that of 0.4.
 
-**Symptom.** In 0.4, a restart and a correction both sent the history. Now a bank with unchanged rows [continues its streams](../matching-start.md), with 0.03 MB of hashes in place of 2.5 MB.
-So its counterparties, and the replicas by the sizes, can tell that no part of its last seven days has changed. They learn no row and no count. An acceptance is in the manifests anyway.
-A full history proves no correction: merged parts, a new key, a downtime of over 64 parts and a peer's own restart cause one too.
+**Symptom.** In 0.4, a restart and a correction both sent the history. Then a bank with unchanged rows [continued its streams](../matching-start.md), with 0.03 MB of hashes in place of 2.5 MB.
+So its counterparties, and the replicas by the sizes, could tell that no part of its last seven days had changed. They learned no row and no count. No release has this.
 
 **Why the small restart cannot hide it.** The sizes hide a change only if both cases are large, or both are small.
 
@@ -16,7 +15,10 @@ A full history proves no correction: merged parts, a new key, a downtime of over
 
 These were rejected by argument, and not built.
 
-**The remaining fix** is *both large*: `can_resume=False` in `Exchange._replace_channels`, after which `checkpoints.py` and the backlogs can be deleted. By the figures of the start's journal,
-a restart then sends 3.7 MB in place of 1.2 MB, and if 30% of the banks restart, 51% of the histories travel in place of 30%. A first start is unaffected.
+**Fix.** *Both large*: every stream starts with the history. The checkpoints, their two envelope fields and the rows that replaced a history are gone. Commit 5e7e40ce has their last form.
 
-**Test.** `test_sizes_do_not_show_whether_the_rows_of_a_restarted_bank_have_changed`, an expected failure. It passes with that change.
+**Cost.** `python -m benchmarks.matching.hub --rows 990 --days 7 --references`, one run each: a restart among 400 banks sends 5.2 MB in its first eight rounds, in place of 1.6 MB.
+A first start sends 6.4 MB in both. If 30% of the banks restart, 51% of the histories travel in place of 30% (calculated), and the peers learn those pairs' baselines again.
+That exposed [a false alarm](restarted-minority-flags-a-bank.md).
+
+**Test.** `test_sizes_do_not_show_whether_the_rows_of_a_restarted_bank_have_changed`

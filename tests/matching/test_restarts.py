@@ -4,6 +4,7 @@ import polars as pl
 import pytest
 
 from benchmarks.matching.network import START_TIME
+from fedspectra.matching import matcher
 from fedspectra.matching.ledger import OWN
 from tests.support.matching import (
     BANK_IDS,
@@ -80,6 +81,20 @@ def test_restarted_bank_is_not_blamed_for_the_defect_of_banks_that_start_with_it
     consortium = Consortium(changes, create_payments(10, 600, 28)).run_steps(7)
     restart_banks(consortium, 19, BANK_IDS).run_steps(28)
     assert consortium.get_incidents().keys() == set(BANK_IDS[:3])
+
+
+def test_histories_of_a_restarted_minority_are_not_searched_for_a_fault(monkeypatch):
+    """Among few counterparties, even the best can lack some rows."""
+    consortium = Consortium(payments=create_payments(10, 100, 19)).run_steps(15)
+    pair_counts, find_faults = set(), matcher.find_history_faults
+
+    def record_search(pairs, *arguments):
+        pair_counts.add(len(pairs))
+        return find_faults(pairs, *arguments)
+
+    monkeypatch.setattr(matcher, "find_history_faults", record_search)
+    restart_banks(consortium, 16, BANK_IDS[:4]).run_steps(19)
+    assert 9 in pair_counts and 4 not in pair_counts
 
 
 def delay_pause(arrival_step):

@@ -183,8 +183,8 @@ class Matcher:
     def _search_batch(self, known: KnownFaults, awaited_count: int) -> NDArray[np.float64]:
         """Return `find_history_faults` of the latest histories, and record those faults."""
         pairs = [each for each in self._batch.values() if each.key_kind is not None]
-        learned_count = np.count_nonzero(self._counts.any(axis=(1, 2, 3, 4)))
-        if 2 * len(pairs) <= learned_count or len(self._batch) <= awaited_count:
+        others = np.setdiff1d(np.flatnonzero(self._counts.any(axis=(1, 2, 3, 4))), [*self._batch])
+        if len(pairs) <= len(others) + awaited_count:
             pairs = []  # A few renewed or early pairs do not represent the counterparties.
         all_rates = find_history_faults(pairs, known.is_accepted, self._parameters)
         for holder, rates in enumerate(all_rates):
