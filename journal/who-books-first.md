@@ -74,6 +74,24 @@ but the first. None had a false alarm. Seed 21 has one with and without the chan
 
 Not built: full evidence from the credits that a settlement has passed. It would find weak faults a day late, and flag collectors whose lead is longer than the others'.
 
+## Result
+One run on the unused seeds from 201; docs/detection.md has the table. It was planned for 20 seeds, and time ended it after 18, and after 12 for release 0.4.
+It has 11 false alarms in 1,096 bank-days, or 4.0 per 400, and catches 44 of the 60 faults of which 0.4 catches 52. **Both targets are missed:** 2 per 400, and 3 points of recall.
+
+| Seed, bank and steps | Statistics | Cause |
+|---|---|---|
+| 216, bank_000: 59, 168, 393, 486 | `unmatched_rows` | Direct debits. The bank exports 100 minutes late, and the rows' limit was 1% to 4% at a share of 6%. Probably its prompt credits pass for batches, which cancels the tolerance |
+| 215, bank_014: 147 | `unmatched_rows` | Not diagnosed |
+| 206, bank_001: 24, 309 | `silent_channels`, `new_pairs` | Not diagnosed. They are a day apart, like those of a value-dated batch |
+| 204, bank_000: 42 | `silent_accounts` | Not diagnosed |
+| 208, bank_000: 222; 214, bank_003: 259 | `new_pairs` | Not diagnosed |
+| 217, bank_004: 50 | `clock_offset` | Not diagnosed |
+
+None is `unrecorded_rows`, and none comes from counts. The next step for the first row is to add the bank's own export delay in `_is_batch_credit`.
+
+The eight faults that only 0.4 catches all had an incident with `unmatched_rows`, its usual false alarm here. Two are drops, of which that statistic shows nothing, and four
+were flagged in their first step. So some of its lead is chance, by an amount that was not measured. The other six are phantoms of 3% to 17%.
+
 ## What failed, and wrong guesses
 - **Letting old credits match exposed the test of the history.** Its usual share had included each weekend's expired direct debits, and so had excused the pending ones by accident.
 - **8-bit counts forgot a busy collector within a day,** because the history's last day has only its prompt matches.

@@ -16,4 +16,7 @@ prompt credits of the 6 hours around a row. A history whose debits clear in batc
 
 **Cost.** Matching alone catches fewer faults beside many rare collectors. A status has one more byte, and the table up to 8 MiB for 4.
 
+**Open.** A day with far more unknown collectors than the week's peak flags their bank, which is an expected failure. So can a bank's own long
+export delay: see [the result](../who-books-first.md#result).
+
 **Tests.** `tests/matching/test_direct_debits.py`, for the causes 1 to 3. The fourth showed only at bank_013 of seed 111.

@@ -74,3 +74,14 @@ def test_phantom_credits_of_three_accounts_are_flagged_once_a_settlement_has_pas
     consortium = Consortium(changes | {"banka": add_phantoms}, payments)
     assert not consortium.run_steps(99).get_incidents()
     assert list(consortium.run_steps(110).get_incidents()) == ["banka"]
+
+
+@pytest.mark.xfail(reason="their credits equal phantoms until the settlement", strict=True)
+def test_four_times_the_usual_rare_collectors_flag_nobody():
+    percentage = pl.when(TRUE_STEP > 0).then(20).otherwise(5)
+    is_collection = (pl.col("dst_bank") == "banka") & (percentage > REFERENCE % 100)
+    payments = create_payments(6, 200, 30).with_columns(
+        dst=pl.when(is_collection).then(5000 + REFERENCE % 99_991).otherwise("dst")
+    )
+    changes = {name: book_at_settlement(name, is_collection, -10) for name in BANK_IDS}
+    assert not Consortium(changes, payments).run_steps(30).get_incidents()
