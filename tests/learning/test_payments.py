@@ -4,8 +4,10 @@ import pytest
 from msgspec.structs import replace
 
 from fedspectra.graph.build import build_graph
+from fedspectra.graph.version import Graph
 from fedspectra.learning import register_architecture
 from fedspectra.learning.inference import Predictor, estimate_calibration
+from fedspectra.learning.inputs.sampling import NO_NODE
 from fedspectra.learning.payments import PaymentPredictor, Payments
 from fedspectra.tables.keys import compute_node_keys
 from tests.support.learning.small_banks import MODEL, TwoHopNetwork, create_frames, train_federated
@@ -51,3 +53,25 @@ def test_each_payment_of_a_batch_scores_as_if_it_alone_were_appended(architectur
         exact = Predictor(appended, parameters, model, calibration=calibration)
         np.testing.assert_allclose([probabilities], exact.predict_probabilities(row[None]), 1e-5)
     assert (np.abs(actual / predictor.predict_probabilities(rows) - 1)[:, 1] > 2e-5).all()
+
+
+def test_a_partner_table_changes_no_bit_of_a_score_and_is_skipped_without_memory(monkeypatch):
+    graph = build_graph(*create_frames(0))
+    predictor = Predictor(graph, train_federated([graph], round_count=2), MODEL)
+    random = np.random.default_rng(0)
+    # A scored account may also be a partner of an endpoint, or of one of its partners.
+    rows = random.integers(graph.account_count, size=(300, 3))
+    nodes = graph.account_nodes[rows[:, :2]]
+    keys = graph.node_keys[nodes]
+    nodes[::10, 1], nodes[1::10, 0], nodes[2::10, 0] = graph.node_count, NO_NODE, nodes[2::10, 1]
+    nodes[1::10, 1] = NO_NODE
+    payments = Payments(nodes, keys, np.full(300, 5000, np.float32), np.full(300, 1.71e9))
+    arguments = payments, np.arange(300).repeat(3), rows.ravel()
+    with_table, without_table = PaymentPredictor(predictor), PaymentPredictor(predictor)
+
+    actual = with_table.predict_probabilities(*arguments)
+    monkeypatch.setattr(Graph, "has_spare_memory", lambda *_: False)
+
+    np.testing.assert_array_equal(actual, without_table.predict_probabilities(*arguments))
+    assert len(with_table.tables.partner_records) == graph.node_count
+    assert len(without_table.tables.partner_records) == 0

@@ -4,6 +4,7 @@ Payments in one batch must not see each other. So each gets its own copy of the 
 A copy is named by an int64, with the payment's index in the high word and the node in the low one.
 """
 
+from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
@@ -12,6 +13,7 @@ from numpy.typing import NDArray
 
 from fedspectra.arrays import Float32Array, Float64Array, Int64Array, UInt32Array, UInt64Array
 from fedspectra.kernels.compilation import compile_kernel
+from fedspectra.kernels.gather import gather_records
 from fedspectra.learning.fused import (
     MESSAGE_SIZE,
     STATE_WORD_COUNT,
@@ -23,7 +25,7 @@ from fedspectra.learning.fused import (
 from fedspectra.learning.inference import Predictor
 from fedspectra.learning.inputs.builder import InputBuilder
 from fedspectra.learning.inputs.label_evidence import SET_COUNT
-from fedspectra.learning.inputs.node_inputs import NodeTables
+from fedspectra.learning.inputs.node_inputs import PARTNER_WORD_COUNT, NodeTables, describe_partners
 from fedspectra.learning.inputs.sampling import (
     NO_NODE,
     Additions,
@@ -33,6 +35,9 @@ from fedspectra.learning.inputs.sampling import (
     sample_nodes,
 )
 from fedspectra.learning.states import compress_states, read_states
+
+_TABLE_BYTES_PER_NODE = 176 + 2 * 4 * PARTNER_WORD_COUNT
+"""The client's live scores, and the partner tables of a served state and its successor."""
 
 
 class Payments(NamedTuple):
@@ -54,6 +59,14 @@ class PaymentPredictor:
         self.weights = create_weights(predictor.network)
         """None selects PyTorch, which a custom network needs."""
 
+    @cached_property
+    def tables(self) -> NodeTables:
+        """The argument of `compute_payment_logits`. Partner records save a third of its time."""
+        builder = self.predictor.builder
+        if builder.graph.has_spare_memory(_TABLE_BYTES_PER_NODE * builder.graph.node_count):
+            builder = builder.with_partner_table(builder.create_partner_table())
+        return builder.tables
+
     def predict_probabilities(
         self, payments: Payments, payment_indices: Int64Array, rows: Int64Array
     ) -> Float32Array:
@@ -66,7 +79,7 @@ class PaymentPredictor:
         if self.weights is None:
             logits = _apply_network(self.predictor, payments, payment_indices, rows)
         else:
-            tables = builder.tables, builder.sampler.tables, self.weights
+            tables = self.tables, builder.sampler.tables, self.weights
             nodes = builder.graph.account_nodes[rows]
             logits = compute_payment_logits(*tables, payments, payment_indices, nodes)
         return self.predictor.convert_logits(logits, rows)
@@ -88,25 +101,43 @@ def compute_payment_logits(
         sample, sources = _sample_hop(transfers, payments, index, nodes[row : row + 1])
         messages = np.empty((len(sources), word_count + -word_count % 16), np.uint32)
         outer, members = _sample_hop(transfers, payments, index, sources)
-        rows, keys, degrees = _describe_nodes(
-            tables, payments, np.full(len(members), index), members
-        )
-        local = NodeTables(
-            tables.encoder,
-            rows,
-            keys,
-            tables.labels,
-            degrees,
-            tables.degree_factor,
-            tables.degree_offset,
-            tables.amount_level,
-            tables.partner_records[:0],
-        )
+        local = _create_local_tables(tables, payments, index, members, len(sources))
         indices = np.arange(len(sources)).astype(np.uint32)
         states = np.empty((len(sources), STATE_WORD_COUNT), np.uint32)
         encode_nodes(local, weights, indices, outer, messages, indices, states)
         score_nodes(local, weights, indices[:1], sample, messages, states, logits[row : row + 1])
     return logits
+
+
+@compile_kernel
+def _create_local_tables(
+    tables: NodeTables, payments: Payments, index: int, members: UInt32Array, source_count: int
+) -> NodeTables:
+    """Return the tables whose node `i` is `members[i]`, with the payment `index`.
+
+    If `tables` has partner records, they are all that is read of a node from `source_count` up.
+    """
+    nodes, records = members, tables.partner_records
+    endpoints, positions = payments.nodes[index], np.empty(0, np.int64)
+    if len(records):
+        positions = np.flatnonzero((members == endpoints[0]) | (members == endpoints[1]))
+        nodes = np.concatenate((members[:source_count], members[positions]))
+        records = gather_records(records, np.minimum(members, np.uint32(len(records) - 1)))
+    rows, keys, degrees = _describe_nodes(tables, payments, np.full(len(nodes), index), nodes)
+    local = NodeTables(
+        tables.encoder,
+        rows,
+        keys,
+        tables.labels,
+        degrees,
+        tables.degree_factor,
+        tables.degree_offset,
+        tables.amount_level,
+        records,
+    )
+    for rank, position in enumerate(positions):  # The payment changes only these records.
+        describe_partners(local, np.full(1, source_count + rank, np.uint32), records[position:])
+    return local
 
 
 @compile_kernel

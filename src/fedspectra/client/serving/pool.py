@@ -139,7 +139,7 @@ def _run_kernel(predictor: PaymentPredictor, pipes: _Pipes) -> None:
     """Score one task at a time, until a stop task or a failed read."""
     assert predictor.weights is not None
     builder, task = predictor.predictor.builder, np.zeros((1, _TASK_WORD_COUNT), np.uint32)
-    tables = builder.tables, builder.sampler.tables, predictor.weights
+    tables = predictor.tables, builder.sampler.tables, predictor.weights
     lookup, bias = builder.graph.get_node_lookup(), predictor.predictor.bias
     while True:
         try:
