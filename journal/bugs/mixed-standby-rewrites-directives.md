@@ -11,6 +11,6 @@ the record lacked one of those: the pin's `accepted_version`, or an erasure's `t
 
 **Rejected.** Not repeating a post while the record equals the one that it replaced needs no list of fields, but a concurrent post or a restore would then lose an erasure.
 
-**Cost.** While 0.4 runs, the replicas' copy can lack the later fields. If the uncompacted erasures exceed the record's size limit, 0.4 still drops the oldest, and 0.5 posts them again.
+**Cost.** While 0.4 runs, the replicas' copy can lack the later fields. [Erasures above the size limit](mixed-standby-drops-oldest-erasures.md) needed another fix.
 
 **Test.** `tests/client/state/test_released_standby.py`.

@@ -7,6 +7,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from fedspectra.client.standby import exchange as exchange_module
 from fedspectra.client.standby.directives import Directives, Pin
 from fedspectra.client.standby.exchange import DirectiveExchange
 from fedspectra.tables.erasures import Erasure, TopicEnd
@@ -46,6 +47,32 @@ async def test_only_a_record_that_lacks_an_order_is_posted_again(machine, pin, t
 
     await exchange._share_directives(local, create_released_copy(replace(local, erasures=())))
     assert len(posts) == 2
+
+
+async def test_record_that_loses_an_erasure_after_every_post_is_posted_at_growing_intervals(
+    machine, monkeypatch
+):
+    """Release 0.4 drops the oldest erasures if their uncompacted size exceeds the limit."""
+    post_times, now = [], 0
+
+    async def request_record(method, path, body):
+        post_times.append(now)
+
+    monkeypatch.setattr(exchange_module, "time", SimpleNamespace(monotonic=lambda: now))
+    participant = SimpleNamespace(request_record=request_record)
+    exchange = DirectiveExchange(machine.config, participant, None)
+    remote = Directives(erasures=(RELEASED_ERASURE,), is_shared=True)
+    local = remote.merge_directives(Directives(erasures=(Erasure(1.0, bytes(8), b""),)))
+
+    for now in range(0, 3 * 3600, 2):  # noqa: B007
+        await exchange._share_directives(local, remote)
+    assert post_times[:2] == [0, 2]
+    assert len(post_times) <= 10
+    assert post_times[-1] >= now - 3600
+
+    post_times.clear()
+    await exchange._share_directives(replace(local, pin=ENDED_PIN), remote)
+    assert post_times == [now]
 
 
 def test_merging_keeps_the_accepted_version_in_either_order():

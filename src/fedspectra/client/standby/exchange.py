@@ -43,6 +43,8 @@ _NONCE_BYTES = 12
 _REQUEST_TIMEOUT = 30.0
 _START_TIMEOUT = 3.0
 _ERASURE_RETRY_INTERVAL = 60.0
+_MAX_REPOST_DELAY = 3600.0
+_REPOST_DELAY_FACTOR = 4
 
 
 class DirectiveExchange:
@@ -56,6 +58,7 @@ class DirectiveExchange:
         self._reported_conflict_count = 0
         self._exchanged: Directives | None = None
         self._posted: Directives | None = None
+        self._posted_at = self._repost_delay = 0.0
         self._has_exchanged, self._has_new_erasures = asyncio.Event(), asyncio.Event()
         self._foreign_erasures: set[Erasure] = set()
         """Those that came from the replicas, and have not been applied."""
@@ -176,10 +179,18 @@ class DirectiveExchange:
         # Release 0.4 may answer each post with the same orders, but with repeated keys and without
         # the later fields. That is no reason to post them again.
         remote = remote.merge_directives(remote)
-        is_echo = limited == self._posted and remote == limited.remove_later_fields()
-        if limited != remote and not is_echo:
-            await self._participant.request_record("POST", DIRECTIVES_PATH, self._encrypt(limited))
-            self._posted = limited
+        if limited == remote:
+            return
+        delay = 0.0
+        if limited == self._posted:
+            # It also drops the erasures that exceed the limit with those keys, so reposts back off.
+            is_early = time.monotonic() < self._posted_at + self._repost_delay
+            if is_early or remote == limited.remove_later_fields():
+                return
+            delay = _REPOST_DELAY_FACTOR * max(self._repost_delay, _POLL_INTERVAL)
+        await self._participant.request_record("POST", DIRECTIVES_PATH, self._encrypt(limited))
+        self._posted, self._posted_at = limited, time.monotonic()
+        self._repost_delay = min(delay, _MAX_REPOST_DELAY)
 
     def _encrypt(self, directives: Directives) -> bytes:
         content, nonce = msgspec.json.encode(directives), os.urandom(_NONCE_BYTES)
