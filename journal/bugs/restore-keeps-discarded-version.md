@@ -11,7 +11,7 @@ discarded version, which no replica had. The gate held back each of the next 150
 the pin, `VersionGate` treats that restore as a rollback. An epoch continues none of a skipped version. For a history of 0.4, the replicas and the bank derive the ranges from the headers.
 
 - **Lost versions count as discarded ones.** The replicas cannot tell the two apart: an operator who moves the data directories away needs no flag. Nobody can audit a lost version,
-  and one with a lost change of the model can hold back its successors for good. The price: if a restore loses a rollback, the bank returns to the faulty model with the consortium, until the operator repeats the rollback.
+  and one with a lost change of the model can hold back its successors for good. The exception is a [restore of a held-back version](restore-passes-held-version.md).
 - **A pin stays,** as it does across a rollback, because it is the bank's own order. Its end does not accept the skipped version.
 
 **Rejected.** Making every restore a rollback is one line, but a restore that drops nothing would pass a version that the bank holds back, or an untrained network.

@@ -35,6 +35,8 @@ class ModelVersion:
     """The settings that have trained `parameters`, if the version only republishes them."""
     published_auprcs: tuple[float, ...] = ()
     """The validation AUPRCs in the headers of the averaged versions."""
+    held_ranges: VersionRanges = ()
+    """In the gate's copies, the latest versions that it has left out for a hold or a rollback."""
 
     @property
     def adaptation_training(self) -> TrainingSpec:

@@ -266,6 +266,36 @@ def test_restore_passes_no_held_back_version_if_the_accepted_one_remains(
     assert processes.list_scoring_versions() == [8] * 3
 
 
+@pytest.mark.parametrize(
+    ("kind", "is_offline"), [("faulty_round", False), ("faulty_round", True), ("network", False)]
+)
+def test_restore_of_a_held_back_version_leaves_the_lost_one_scoring(
+    start_processes, kind, is_offline
+):
+    history = History(0)
+    chain, processes = history.chain, start_processes(history)
+    processes.run_client()
+    source_version = publish_versions(history, kind, "round")
+    if is_offline:
+        chain.roll_back(8)
+    else:
+        assert processes.run_client().model_version.version == 8
+    history.is_training_faulty = False
+    for round_count in (UNTRAINED_ROUND_COUNT, 1):
+        lost_version = publish_versions(history, *["round"] * round_count)
+        assert processes.run_client().model_version.version == lost_version
+        processes.restart_client()
+
+    chain.restore_version(source_version)
+    history.faulty_versions.add(chain.latest_version)
+    processes.loader.follower.note_rollback(processes.fetch_version())
+
+    assert processes.list_scoring_versions() == [lost_version] * 3
+    assert processes.run_client().hold_message
+    chain.restore_version(8)
+    assert processes.list_scoring_versions() == [chain.latest_version] * 3
+
+
 def test_pin_outlasts_a_restore_but_its_end_accepts_no_dropped_version(start_processes, history):
     processes = start_processes(history)
     processes.run_client()

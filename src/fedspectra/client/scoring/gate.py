@@ -2,7 +2,7 @@
 
 `select_version` records what has passed, and `load_selection` derives the result from the records:
 the pin, the accepted version and the latest rollback. A restore is a rollback for a bank that has
-selected one of the versions that it has lost or discarded.
+selected one of the versions that it has lost or discarded, unless it restores a held-back version.
 """
 
 import logging
@@ -39,6 +39,7 @@ _MIN_VALIDATION_FACTOR = 0.6
 _FIRST_REFERENCE_VERSION = 15
 """The alerts of earlier versions halve and double in healthy training. That also applies to a new
 network for as many rounds."""
+_MAX_HELD_RANGE_COUNT = 64
 
 
 class Selection(NamedTuple):
@@ -81,6 +82,8 @@ class VersionGate:
         self._state_directory, self._fetch_version = state_directory, fetch_version
         self._files, self._epochs = GateFiles(state_directory), EpochStore(state_directory)
         self._predecessor_holds: dict[int, str | None] = {}
+        self._held_version = 0
+        """The latest version that this instance has held back."""
 
     def select_version(
         self, graph: Graph, examples: Examples | None, latest: ModelVersion
@@ -140,10 +143,7 @@ class VersionGate:
         # A new gate has only the client's saved version, which a marker would hide.
         stored = self._files.load_accepted() or load_model_version(self._state_directory)
         stored_version = stored.version if stored else 0
-        version = max(
-            latest.find_skipping_restore(stored_version), self._find_rollback_version(latest)
-        )
-        if version > stored_version:
+        if (version := self._find_rollback_version(latest, stored_version)) > stored_version:
             self._files.note_rollback(version)
 
     def pin_version(self, model_version: ModelVersion) -> None:
@@ -244,6 +244,7 @@ class VersionGate:
             return None
         if _is_network_untrained(candidate, accepted):
             hold_message = self._offer_predecessor(graph, examples, candidate)
+            self._held_version = candidate.version
             if accepted := self._files.load_accepted():
                 if accepted.version < candidate.rollback_version:  # Neither of the two may score.
                     with self._files.lock_files():
@@ -255,6 +256,7 @@ class VersionGate:
         Selection(candidate).check_graph(graph)
         objection, *are_best = self._judge_version(graph, examples, candidate, accepted)
         if accepted and objection:
+            self._held_version = candidate.version
             return (
                 f"version {candidate.version} is held back, and scores stay at version "
                 f"{accepted.version}: {objection}. Tell the consortium's operator. To use it "
@@ -328,14 +330,15 @@ class VersionGate:
                 logger.warning("Cannot download version %d: %s", version, error)
         return found
 
-    def _find_rollback_version(self, latest: ModelVersion) -> int:
+    def _find_rollback_version(self, latest: ModelVersion, saved_version: int = 0) -> int:
         """Return the version before which the history of `latest` withdraws all at this bank.
 
-        A restore that has skipped none of the gate's versions lets no version pass untested.
+        A restore that has skipped neither `saved_version` nor one of the gate's versions lets no
+        version pass untested. Nor does the restore of a version that the gate has held back.
         """
-        if not latest.skipped_ranges:
+        files, versions = self._files, [saved_version]
+        if not latest.skipped_ranges or _restores_held_version(latest, files.load_accepted()):
             return latest.rollback_version
-        files, versions = self._files, list[int]()
         with suppress(SelectionError):
             pin = files.read_pin()
             versions += filter(None, (pin.version, pin.accepted_version))
@@ -358,6 +361,12 @@ class VersionGate:
         rollback_version = max(
             self._find_rollback_version(model_version), self._read_rollback_version()
         )
+        if previous := self._files.load_accepted():
+            ranges, first_version = previous.held_ranges, previous.version + 1
+            last_held_version = max(self._held_version, rollback_version - 1)
+            if first_version <= last_held_version < model_version.version:
+                ranges = (*ranges, (first_version, model_version.version))
+            model_version = replace(model_version, held_ranges=ranges[-_MAX_HELD_RANGE_COUNT:])
         self._files.save_version(model_version, (ACCEPTED, *references))
         self._files.write_marker(Marker(model_version.version, rollback_version))
 
@@ -379,6 +388,15 @@ def _find_problem(model_version: ModelVersion, graph: Graph) -> str | None:
     if names := [name for name in model.feature_names if name not in stored_names]:
         return f"the client has not ingested its features {', '.join(names[:5])}."
     return None
+
+
+def _restores_held_version(latest: ModelVersion, accepted: ModelVersion | None) -> bool:
+    """Return whether a restore has skipped `accepted` and returned into its `held_ranges`."""
+    return accepted is not None and any(
+        first <= accepted.version < end and held_first <= first - 1 < held_end
+        for first, end in latest.skipped_ranges
+        for held_first, held_end in accepted.held_ranges
+    )
 
 
 def _is_suspect(latest: ModelVersion, lowest_loss: ModelVersion, most_alerts: ModelVersion) -> bool:
