@@ -10,6 +10,8 @@ If the change followed those records, their amount was empty, as documented.
 **Fix.** Each new part is compared too. `renamed_keys` still overrides the result. Beside fractions, the values are compared as numbers:
 as text, 2 differed from 2.0, which emptied the earlier records of a producer that wrote both keys alike.
 
+**Failed at first.** A part with only whole numbers was still compared as text. In another model's run, one new record with `20` and `"20.00"` emptied 1,000 earlier amounts. Decimals that are all zero are now ignored.
+
 **Cost.** After a change of `columns`, two columns of each new part that has both keys are read once more.
 
 **Test.** `tests/tables/sources/test_kafka_records.py`.

@@ -9,8 +9,11 @@ A new spool also had an erased customer's record again, which it did not before 
 
 **Fix.** Such a partition belongs to another log if its first record is older than the last one that was read, or is that record.
 
-**Not covered.** The other log starts with a record of the same millisecond. If the same log has an older timestamp right after deleted records, it is compared like a mirror, which a part of release 0.4 can make a conflict.
+**Failed at first.** The same log counted as another once its read records were deleted, if the next one was 5 ms older than the last. With a part of release 0.4, that was a conflict, and
+the ingest stopped, as another model showed on real processes. A partition that starts right after its last read record, or after a transaction's marker, now continues it.
 
-**Cost.** One more fetch after the broker has deleted a partition's last read record.
+**Not covered.** The other log starts at that offset, or with a record of the same millisecond. If the same log has lost unread records, and starts with an older one than the last that was read, it is compared like a mirror.
 
-**Test.** `tests/tables/sources/test_kafka_erasure.py`.
+**Cost.** One more fetch after the broker has deleted unread records.
+
+**Test.** `tests/tables/sources/test_kafka_erasure.py`, and `test_older_record_right_after_the_deleted_ones_continues_the_log`.

@@ -8,6 +8,8 @@ Found by a model that reviewed [the fix for renamed keys](renamed-kafka-key.md),
 
 **Fix.** It adds those too.
 
-**Cost.** None.
+**Failed at first.** That brought back a key which a record after the backup had [refuted](earlier-kafka-key-kept-another-meaning.md), as another model showed on real processes. The merge now compares the keys in all parts.
+
+**Cost.** After a change of `columns`, a restore reads two columns of each part that has both keys.
 
 **Test.** `tests/tables/sources/test_spool_merge.py`.

@@ -435,3 +435,21 @@ def test_equal_numbers_of_different_types_keep_the_earlier_key(bank, value):
     bank.ingest_records(create_transfers([1.5]) + create_transfers([2], value=value))
     bank.set_options(columns={"amount": "value"})
     assert bank.read_amounts() == [1.5, 2]
+
+
+def test_whole_number_equals_its_text_with_decimals_in_a_new_part(bank):
+    bank.ingest_records(create_transfers([1.5]))
+    bank.set_options(columns={"amount": "value"})
+    assert bank.read_amounts() == [1.5]
+    bank.cluster.send_records("transfers", create_transfers([20], value="20.00"))
+    assert bank.read_amounts() == [1.5, 20]
+
+
+def test_older_record_right_after_the_deleted_ones_continues_the_log(bank):
+    bank.ingest_records(create_transfers([1, 2]))
+    # Like a part of release 0.4, a damaged one cannot be compared with another log.
+    min(bank.directory.glob("spool/*/part-*")).write_bytes(b"damage")
+    bank.cluster.delete_records("transfers", 2)
+    bank.cluster.send_records("transfers", create_transfers([3]), age_seconds=60)
+    assert bank.ingest_records(create_transfers([4])).transfer_count == 4
+    assert len(bank.store.read_problems()) == 1

@@ -137,3 +137,15 @@ def test_records_of_the_backup_keep_the_earlier_key_of_their_role(tmp_path):
     merge_spools(present, saved)
     update_key_aliases(present := Spool(present.directory), options, {})
     assert present.record.topic.key_aliases == {"amount": "value"}
+
+
+def test_backup_brings_back_no_key_that_a_later_record_has_refuted(tmp_path):
+    old, new = Message((0, 0), 0, {"amount": 1}), Message((0, 1), 1, {"amount": 150, "euros": 1})
+    present = write_spool(tmp_path / "present", [[new]])
+    saved = write_spool(tmp_path / "saved", [[old]])
+    options = TableOptions(columns={"amount": "euros"})
+    for spool, each in ((saved, TableOptions()), (saved, options), (present, options)):
+        update_key_aliases(spool, each, {})
+    merge_spools(present, saved)
+    update_key_aliases(present := Spool(present.directory), options, {})
+    assert present.record.topic.key_aliases == {}

@@ -278,7 +278,7 @@ class KafkaSource:
             times = decoded.rows[POSITION_COLUMNS[2]]
             name = spool.add_part(self._remove_erased_rows(decoded, spool), times[0], times[-1])
             state.part_offsets[name] = decoded.offsets
-            remove_conflicting_keys(spool, name)
+            remove_conflicting_keys(spool, [name])
         malformed = decoded.positions.filter(~pl.col("is_object"))["partition", "offset"]
         state.malformed_count += len(malformed)
         for partition, offset in malformed.tail(_REPORTED_OFFSET_COUNT).rows():

@@ -87,7 +87,11 @@ class TopicLog:
         for index, record in self._fetch_records(unknown).items():
             if record.offset == unknown[index]:
                 state.last_records[index] = record
-        known = state.last_records
+        known = {  # A partition that starts right after its last record, or a marker, continues it.
+            index: record
+            for index, record in state.last_records.items()
+            if not 0 < self.ranges[index][0] - record.offset <= 2
+        }
         fetched = self._fetch_records(
             {index: max(record.offset, self.ranges[index][0]) for index, record in known.items()}
         )

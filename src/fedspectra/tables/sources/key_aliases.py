@@ -59,11 +59,11 @@ def update_key_aliases(spool: Spool, options: TableOptions, renamed: Mapping[str
     return is_changed
 
 
-def remove_conflicting_keys(spool: Spool, part_name: str) -> None:
-    """Remove the `role_keys` of `spool` that the new part `part_name` shows another meaning of."""
+def remove_conflicting_keys(spool: Spool, part_names: Collection[str]) -> None:
+    """Remove the `role_keys` of `spool` that one of `part_names` shows another meaning of."""
     role_keys = spool.record.topic.role_keys
     for role, keys in role_keys.items():
-        role_keys[role] = _select_equivalent_keys(spool, [part_name], keys, keys[-1])
+        role_keys[role] = _select_equivalent_keys(spool, part_names, keys, keys[-1])
 
 
 def _select_equivalent_keys(

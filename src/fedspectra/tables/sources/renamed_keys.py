@@ -66,8 +66,11 @@ def has_conflict(first: pl.Series, second: pl.Series) -> bool:
     if first.dtype == second.dtype:
         return bool((first != second).any())
     # A column's type depends on the other records of its part, so 2 equals 2.0 and "2.00".
-    dtype = pl.Float64 if pl.Float64 in (first.dtype, second.dtype) else pl.String
-    is_different = first.cast(dtype, strict=False).ne_missing(second.cast(dtype, strict=False))
+    if pl.Float64 in (first.dtype, second.dtype):
+        left, right = (each.cast(pl.Float64, strict=False) for each in (first, second))
+    else:  # A float cannot hold every id.
+        left, right = (e.cast(pl.String).str.replace(r"\.0+$", "") for e in (first, second))
+    is_different = left.ne_missing(right)
     return bool((is_different & first.is_not_null() & second.is_not_null()).any())
 
 

@@ -7,6 +7,7 @@ import polars as pl
 
 from fedspectra.system.records import create_store_id
 from fedspectra.tables.json_records import create_frame
+from fedspectra.tables.sources.key_aliases import remove_conflicting_keys
 from fedspectra.tables.sources.spool import POSITION_COLUMNS, PartOffsets, Spool, SpooledPart
 from fedspectra.tables.sources.spool_alignment import RowAlignment
 
@@ -41,7 +42,9 @@ def merge_spools(present: Spool, saved: Spool) -> None:
         _advance_offsets(present, saved)
         role_keys = present.record.topic.role_keys
         for role, keys in saved.record.topic.role_keys.items():  # Its records can have any of them.
-            role_keys[role] = [key for key in role_keys.get(role, ()) if key not in keys] + keys
+            own_keys = role_keys.get(role, [])
+            role_keys[role] = [key for key in keys if key not in own_keys] + own_keys
+        remove_conflicting_keys(present, present.record.parts.keys() - present.list_damaged_names())
     present.record.updated_at = 0
     present.commit()
 
