@@ -206,6 +206,22 @@ async def test_restore_does_not_apply_a_withdrawn_rollback(tmp_path, monkeypatch
         assert cluster.replicas[0].chain.latest.policy == policy
 
 
+async def test_restore_does_not_report_a_withdrawal_as_a_lost_change(tmp_path):
+    async with run_consortium(tmp_path) as consortium:
+        cluster, operator = consortium.cluster, consortium.operator
+        policy = (await consortium.switch_model(SMALLER)).policy
+        await consortium.submit("a", 3, SMALLER)
+        await operator.roll_back(2)
+        await back_up(cluster)
+        await operator.set_policy(policy)
+        await stop_cluster(cluster)
+
+        result = await restore_cluster(cluster, 100, "backup", discard_later_data=True)
+
+        assert cluster.replicas[0].chain.latest.policy == policy
+        assert "is lost" not in result.detail
+
+
 async def test_restore_applies_a_pending_rollback_without_another_round(tmp_path):
     async with run_consortium(tmp_path) as consortium:
         cluster, operator = consortium.cluster, consortium.operator

@@ -213,9 +213,10 @@ def find_amendments(
             restored_policy = _find_policy(files, [restored], restored.version)
             if policy != restored_policy:
                 amendments.append(Amendment(policy=policy))
-            if restored_policy and (policy.model, policy.proposal) != (
-                restored_policy.model,
-                restored_policy.proposal,
+            # The amendment keeps the withdrawal of a proposal, but no other change of the model.
+            if restored_policy and (
+                policy.model != restored_policy.model
+                or policy.proposal not in (UNSET, restored_policy.proposal)
             ):
                 lost_changes.append("the change of [model]")
         else:
