@@ -158,7 +158,7 @@ def test_damaged_pin_lets_no_other_version_score_until_it_is_downloaded(
     VersionGate(tmp_path).pin_version(pinned)
     (tmp_path / "gate" / "pinned.bin").write_bytes(b"damaged")
 
-    with pytest.raises(SelectionError, match="no intact copy of the pinned version 3"):
+    with pytest.raises(SelectionError, match=r"no intact copy of the pinned version 3.*unpin"):
         select_version(4)
 
     VersionGate(tmp_path, {3: pinned}.get).select_version(graph, None, latest)

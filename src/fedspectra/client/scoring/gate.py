@@ -181,7 +181,10 @@ class VersionGate:
         if (pinned_number := files.read_pin().version) is not None:
             if pinned := files.find_version(pinned_number):
                 return Selection(pinned, is_pinned=True)
-            raise SelectionError(_describe_missing_copy(f"the pinned version {pinned_number}"))
+            raise SelectionError(
+                f"{_describe_missing_copy(f'the pinned version {pinned_number}')} If a restore has "
+                "dropped that version, run `fedspectra unpin-version`, or pin another."
+            )
         marker, accepted = files.read_marker(), files.load_accepted()
         if not (marker or accepted or files.has_file(ACCEPTED)):
             saved = load_model_version(self._state_directory)
