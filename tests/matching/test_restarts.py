@@ -6,6 +6,7 @@ import pytest
 from benchmarks.matching.network import START_TIME
 from fedspectra.matching import matcher
 from fedspectra.matching.ledger import OWN
+from fedspectra.protocol.evidence import DAY_SECONDS
 from tests.support.matching import (
     BANK_IDS,
     Consortium,
@@ -131,6 +132,21 @@ def test_restart_while_closed_does_not_hide_the_lag_of_the_peers():
     consortium = Consortium(changes, payments).run_steps(8)
     session = restart_banks(consortium, 24).run_steps(30).network.sessions["banka"]
     assert session.matching._exchange.matcher._lags.lags[OWN].min() >= 8
+
+
+def test_restart_at_a_part_that_is_dated_ahead_costs_two_parts():
+    def add_orders(rows):
+        orders = rows.head(20).with_columns(
+            src_bank=pl.lit("banka"),
+            dst_bank=pl.lit("banka"),
+            timestamp=float(START_TIME + 30 * DAY_SECONDS),
+            step=pl.lit(8, pl.Int64),
+        )
+        return pl.concat([rows.with_columns(STEP + (STEP == 8)), orders])
+
+    consortium = Consortium({"banka": add_orders}, create_payments(4, 100, 18)).run_steps(7)
+    assert not restart_banks(consortium, 7).run_steps(18).get_incidents()
+    assert {*range(11, 19)} <= {*consortium.scored_steps["banka"]}
 
 
 def test_bank_with_nothing_to_judge_logs_the_reason_once(caplog):

@@ -67,10 +67,11 @@ class DataClock:
     def __init__(self, time: float, slot: int) -> None:
         self.time, self._slot, self._stale_append_count = round_time(time), slot, 0
         """`time` is published, so it is rounded to a slot."""
+        self._live_append_count = 0
 
     @property
     def is_lost(self) -> bool:
-        """Whether the appends have long had no row near `time`, so that it must be found again."""
+        """Whether the appends contradict `time`, so that it must be found again."""
         return self._stale_append_count >= _MAX_STALE_APPEND_COUNT
 
     def backdate_start(self, graph: Graph, slot: int) -> int:
@@ -101,8 +102,13 @@ class DataClock:
                 _get_quantile(np.sort(live[:: len(live) // _TIME_SAMPLE_SIZE + 1]), 0.9)
             )
             self._slot, self._stale_append_count = slot, 0
+            self._live_append_count += 1
         elif np.isfinite(times).any() and not is_moved.all():
             self._stale_append_count += 1
+            # The one part that has given `time` can be dated ahead.
+            is_unconfirmed = self._live_append_count <= 1
+            if is_unconfirmed and (find_latest_time(graph) or 0) < self.time - _WINDOW_SECONDS:
+                self._stale_append_count = _MAX_STALE_APPEND_COUNT
         return RowKinds(is_old, is_moved)
 
 
