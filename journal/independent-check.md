@@ -101,7 +101,7 @@ changed together with the product's and with their page, so those parts are no i
 
 ## Strictness of the tests since 0.4
 
-A model that wrote none of these changes compared `tests/faults/` and `tests/upgrade/` with e08632dd, and every changed test with b90055f4.
+A model that wrote none of these changes compared `tests/faults/` and `tests/upgrade/` with e08632dd, and every changed test with b90055f4, up to 420ed7d1.
 No fault test's limit, timing, workload or seed is looser.
 
 | Change | Finding |
@@ -116,6 +116,8 @@ No fault test's limit, timing, workload or seed is looser.
 | `test_reconciling_banks.py` | It kills the replica that has the flagged bank's mailbox, as before |
 | The observations of 1ae33be4 | Stricter: as long as before, from the attempted start, and checked at every poll |
 | `test_stored_data.py` upgrades 0.3's replicas stopped, not one by one; the live scenario has no bank of 0.3 | 0.5 refuses 0.3's replicas. `test_model_change.py` covers its banks |
+| PostgreSQL's booleans; the histories after a restart | Both follow an undone change. Equal codes for PostgreSQL's and Parquet's booleans are an expected failure now. A restart sends 6 histories, not 3, still counted exactly |
+| The tests of kept messages and of matching's checkpoints | They went with their code |
 | Kafka's damaged parts and mirrors, matching's restarts, slow readers | Their old expectations were the bugs that have been fixed. The cases without a remedy remain |
 
 Two expected failures were not strict, and so could not fail: see [K41](bugs/bug-loosened-overload-tests.md#an-expected-failure-that-can-fail) and [K25](bugs/bug-stall-after-key-replacement.md).
