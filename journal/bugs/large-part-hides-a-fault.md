@@ -7,9 +7,9 @@ Found by a model in the run at [the limits](../limits-at-400-banks.md#what-broke
 - **Causes.** Every bank marked the slot as a batch posting. A mark is removed once the bank agrees with references that have none, and no such reference was left. Had the slot been compared, two more
   rules would have cancelled it: the largest outlier was trimmed but kept its weight, which diluted the other slots, and the rise in volume contradicted a drop.
 - **Fix.** `surges.py` tests whether both banks of each pair have the same rows. A fault of either bank moves the pair's two directions alike, so the test uses their difference. A surge's marks
-  do not count, and its volume says nothing. It counts for 2.5 usual slots, and for twice as many with each later slot, so a file that is one round late still opens no incident.
+  do not count, and its volume says nothing. It counts for 2.5 usual slots, so a late file still opens no incident.
 - **Matching** still takes a bulk posting's rows only after 3 hours, because direct debits can precede their debits. It alarmed with the same part with and without the large one.
-- **Cost.** A fault in a surge alone opens an incident after one or two more slots, and so does a file of it that is as late. That incident's rate was a quarter too low.
+- **Open.** The slots do not show a fault of a surge alone. A weight that doubled with each later slot did, but [flagged healthy banks](late-file-of-a-surge-flags-banks.md). The measurements below had it.
 - **Test.** `tests/reconciliation/test_surges.py`.
 
 ## Measurements

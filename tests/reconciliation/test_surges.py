@@ -10,9 +10,9 @@ SURGE_SLOT = 5
 """It is complete in the step after it."""
 
 
-def create_surge_network(bank_count, row_count, batch_share=0.0):
+def create_surge_network(bank_count, row_count, batch_share=0.0, step_count=10):
     """All banks have 30 times their rows in `SURGE_SLOT`."""
-    network = Network((1,) * bank_count, 10, batch_share, row_count)
+    network = Network((1,) * bank_count, step_count, batch_share, row_count)
     debits = network.rng.poisson(40 * row_count / bank_count * (1 - np.eye(bank_count)))
     network.counts[START + SURGE_SLOT, :, DEBIT] = debits
     credits = network.rng.binomial(debits.T, 0.994 * (1 - batch_share))
@@ -31,6 +31,7 @@ def test_fault_is_flagged_with_one_usual_slot_and_a_surge(row_count, batch_share
     )
 
 
+@pytest.mark.xfail(reason="late files have the same counts", strict=True)
 @pytest.mark.parametrize(("factor", "kind"), [(0.8, "drop"), (1.2, "phantom")])
 def test_fault_of_the_surge_alone_is_flagged_once_its_rows_cannot_be_late(factor, kind):
     network = create_surge_network(12, 300)
@@ -39,14 +40,19 @@ def test_fault_of_the_surge_alone_is_flagged_once_its_rows_cannot_be_late(factor
     assert (name, incident.kind) == ("b01", kind)
 
 
-@pytest.mark.parametrize("late_share", [0.0, 0.2, 0.5])
-def test_surge_with_a_file_that_is_one_round_late_opens_no_incident(late_share):
-    network = create_surge_network(12, 300)
+@pytest.mark.parametrize(
+    ("late_share", "late_round_count", "late_bank_count"),
+    [(0.0, 1, 1), (0.2, 1, 1), (0.5, 1, 1), (0.06, 5, 1), (0.2, 5, 1), (0.25, 4, 8)],
+)
+def test_surge_with_late_files_opens_no_incident(late_share, late_round_count, late_bank_count):
+    network = create_surge_network(12, 300, step_count=14)
     true_counts, rounds = network.counts.copy(), Rounds(network)
-    network.scale_rows(1, 1 - late_share, SURGE_SLOT, SURGE_SLOT + 1)
-    rounds.run_steps(range(SURGE_SLOT + 2))
+    for bank in range(1, 1 + late_bank_count):
+        network.scale_rows(bank, 1 - late_share, SURGE_SLOT, SURGE_SLOT + 1)
+    arrival_step = SURGE_SLOT + 1 + late_round_count
+    rounds.run_steps(range(arrival_step))
     network.counts = true_counts
-    assert rounds.run_steps(range(SURGE_SLOT + 2, 10)).incidents == {}
+    assert rounds.run_steps(range(arrival_step, 14)).incidents == {}
 
 
 WEAK_BURST = pytest.mark.xfail(reason="a posting near BURST_FACTOR becomes the level", strict=True)

@@ -24,8 +24,9 @@ MAX_PROMPT_MISMATCH = 0.05
 """Above this, counterparties book earlier transfers while a bank sends none."""
 SCATTER_PER_CHANGED_ROW = 0.03
 """A change in the mix of rails moves large pairs by unequal amounts."""
-FIRST_SURGE_WEIGHT = 2.5
-"""The latest slot counts for at most so many usual ones, which alone open no incident."""
+MAX_SURGE_WEIGHT = 2.5
+"""A surge counts for at most so many usual slots. Those alone open no incident, because a late file
+of the bank or of its references can hold any share of it."""
 MAX_DISPERSION = 1.2
 """Above this, a bank's booking times are unrelated to its counterparties'."""
 
@@ -63,9 +64,7 @@ def collect_slots(
     timings = baseline.dispersions - baseline.mismatches
     is_known = np.maximum(timings, baseline.mismatches)[:, None] < MAX_DISPERSION
     is_known = is_known & (np.arange(len(late_shares))[::-1] < max_slot_count)
-    # One late file can hold any share of a surge, so its weight doubles only as later slots end.
-    ages = np.arange(len(late_shares))[::-1] - (pairs.own_scales[-1] > 1)
-    weights = np.minimum(surge_factors, FIRST_SURGE_WEIGHT * 2.0 ** ages.clip(0))
+    weights = np.minimum(surge_factors, MAX_SURGE_WEIGHT)
     is_surge = surge_factors > 1
     min_variances = is_surge * np.median(result.variances, axis=1, keepdims=True) / weights
     variances = np.maximum(result.variances, min_variances) + late_shares**2
