@@ -11,9 +11,14 @@ the bank's trust fell from 0.99 to 0.76, and it deleted 2,476 of its 4,572 examp
 and sends up to 12 intervals from there in each round. Matching reports the end of its latest fault for as long as its session lasts.
 With real processes, the incident now ends at step 13 after the restore, with all 4,569 examples, and at step 10 after the outage.
 
-**Cost.** One comparison per 15 minutes of the gap, up to 360, in each round until the incident has closed or the cursor has caught up. That was not timed.
+A restarted client had assumed that its fault lasted until the restart, although its ledger has the rows since the last verdict. It still closes the incident only on rows after the restart,
+because the first histories may be those of the healthy pairs. It then searches again from the last verdict, and reports that end. With real processes and a downtime of 60 slots, the incident ends with its fault, at step 11.
 
-**Open.** If the client also restarts, an incident of matching still ends with the gap, because a new session searches its history only by whole days. That was not attempted.
-The client queues only its last 24 intervals of a source, so rounds that stall for longer while the bank keeps comparing may move an end too. That was not tested.
+**Cost.** One comparison per 15 minutes of the gap, up to 360, in each round until the incident has closed or the cursor has caught up. A gap of 992 slots with 29 references took 0.7 s, once.
 
-**Tests.** `tests/reconciliation/test_restored_cursor.py`, and `test_restored_incident_ends_with_its_fault`, whose restart is an expected failure.
+**What failed.** Moving the known fault back to the last verdict, and nothing else, lost the end: the alarm closed in its first round, and only an open one recorded its end.
+
+**Open.** A restarted client's incident of matching ends at most 36 hours before the restart, so a longer gap still deletes healthy examples.
+The client queues only its last 24 intervals of a source. It compares once per update, so only 24 uncounted updates in a row can move an end. That was not tested.
+
+**Tests.** `tests/reconciliation/test_restored_cursor.py`, `test_restored_incident_ends_with_its_fault`, and `test_incident_ends_with_the_last_faulty_slot_of_a_downtime`, whose long gap is an expected failure.

@@ -46,12 +46,7 @@ def test_incident_stays_open_until_its_fault_ends(event, fault):
     assert incident.closed_version > 70 + pause
 
 
-RESTART_HIDES_THE_END = pytest.mark.xfail(
-    reason="a new session searches its history only by whole days", strict=True
-)
-
-
-@pytest.mark.parametrize("has_restarted", [False, pytest.param(True, marks=RESTART_HIDES_THE_END)])
+@pytest.mark.parametrize("has_restarted", [False, True])
 def test_restored_incident_ends_with_its_fault(has_restarted):
     changes = {"banka": drop_rows(0.3, 10, 25)}
     consortium = Consortium(changes, create_payments(4, 150, 110)).run_steps(24)
@@ -62,3 +57,25 @@ def test_restored_incident_ends_with_its_fault(has_restarted):
         consortium.network.restart_bank("banka")
     (incident,) = consortium.run_steps(110).get_incidents()["banka"]
     assert incident.ended_at == pytest.approx(START_TIME + 25 * 300, abs=900)
+
+
+LONG_GAP = pytest.mark.xfail(reason="only the last 36 hours of a history are judged", strict=True)
+
+
+@pytest.mark.parametrize(
+    ("periods", "restart_step"),
+    [
+        ([(10, 60)], 90),
+        ([(10, 25), (55, 70)], 90),
+        pytest.param([(10, 25)], 520, marks=LONG_GAP),
+    ],
+    ids=str,
+)
+def test_incident_ends_with_the_last_faulty_slot_of_a_downtime(periods, restart_step):
+    is_faulty = pl.any_horizontal(select_faulty(0.3, *each) for each in periods)
+    payments = create_payments(4, 150, restart_step + 20)
+    consortium = Consortium({"banka": lambda rows: rows.remove(is_faulty)}, payments).run_steps(24)
+    consortium.step = restart_step
+    consortium.network.restart_bank("banka")
+    ((incident,),) = consortium.run_steps(restart_step + 20).get_incidents().values()
+    assert incident.ended_at == pytest.approx(START_TIME + periods[-1][1] * 300, abs=900)

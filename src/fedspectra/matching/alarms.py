@@ -114,9 +114,9 @@ class AlarmState:
         if self.is_open and not was_open:
             self._is_intermittent = slot - alarm.age - self.end_slot <= self._parameters.pause_slots
         if alarm.has_ended:
-            self.known_fault = None
-            if was_open:
+            if was_open or self.known_fault:
                 self.end_slot, self._closed_slot = slot - alarm.last_age, slot
+            self.known_fault = None
 
     def _get_level(self, slot: int) -> float:
         is_lowered = self.is_open or self.has_just_closed(slot)

@@ -349,6 +349,11 @@ class Matcher:
         ratios, rows, table = ratios[holder], self._ledger.rows, self._ratio_table
         known = state.revise_known_fault(slot, ratios)
         alarm = state.find_alarm(slot, ratios, limits, weight, known)
+        if known and alarm.has_ended and known.slot <= self._start_slot + _BATCH_SLOT_COUNT:
+            # The fault can have ended before the start, at any time since the last verdict.
+            judged = known._replace(slot=self._judged_slot)
+            earlier = state.find_alarm(slot, ratios, limits, weight, judged)
+            alarm = earlier if earlier.has_ended else alarm
         if alarm.direction != NO_ALARM:
             period = slot - alarm.age, slot - alarm.last_age
             counts, excess, evidence = sum_excess(
