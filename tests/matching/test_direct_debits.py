@@ -85,3 +85,24 @@ def test_four_times_the_usual_rare_collectors_flag_nobody():
     )
     changes = {name: book_at_settlement(name, is_collection, -10) for name in BANK_IDS}
     assert not Consortium(changes, payments).run_steps(30).get_incidents()
+
+
+@pytest.mark.xfail(reason="invented credits of a few accounts have the same rows", strict=True)
+def test_new_collectors_that_settle_later_than_the_known_ones_flag_nobody():
+    is_credit = pl.col("dst_bank") == "banka"
+    is_known = is_credit & (REFERENCE % 5 == 0)
+    is_new = is_credit & ~is_known & (REFERENCE // 5 % 3 == 0) & (TRUE_STEP >= 5)
+    accounts = pl.when(is_known).then(10 + REFERENCE // 5 % 4).when(is_new)
+    payments = create_payments(6, 100, 110).with_columns(
+        dst=accounts.then(4000 + REFERENCE // 1000 % 3).otherwise("dst")
+    )
+    step = pl.when(is_known).then((TRUE_STEP + 35) // 24 * 24).otherwise(TRUE_STEP + 288)
+
+    def delay_debits(rows):
+        return rows.with_columns(
+            step=pl.when(is_known | is_new).then(step.clip(0)).otherwise("step"),
+            timestamp=pl.when(is_known | is_new).then(START_TIME + 300 * step - 1).otherwise(TIME),
+        )
+
+    consortium = Consortium(dict.fromkeys(BANK_IDS[1:], delay_debits), payments)
+    assert not consortium.run_steps(110).get_incidents()
