@@ -24,8 +24,8 @@ and any longer downtime still waited.
 Four real clients: one was stopped for 12 parts, in which 30% of its amounts were wrong. It was flagged for both statistics at a rate of 0.3, 9 s after its start and without a further part.
 
 `benchmarks.matching` on `instant_rail`, `mixed_rails`, `held_out` and a day of `clearing_network` (seed 4000) caught 23 of 40 faults before and after, with no false alarm in 132 bank-days.
-The share that closed in time fell from 1.0 to 0.93. With 347 random restarts of up to 24 slots added, both caught 20 and had no false alarm. Seven faults were flagged 1 to 5 slots later, and one 12 sooner.
-A fault of 2% that spans the history, and whose incident closes too early in both, closed in slot 27 in place of 84. So that traffic shows no gain.
+The share that closed in time fell from 1.0 to 0.93, since one fault of `held_out` counts for it only now that it is flagged before its end. With 347 random restarts of up to 24 slots added, both caught 20 and had no false alarm. Seven faults were flagged 1 to 5 slots later, and one 12 sooner.
+A fault of 2% that spans the history, and whose incident [closes too early](lower-rate-closes-matching-incident.md) in both, closed in slot 27 in place of 84. So that traffic shows no gain.
 
 **Failed.** Holding the reported watermark for the time by which the peers' histories end later. Prompt peers then learned a lag of 0, and three of six healthy
 banks were flagged when it was released (`test_timing.py`, exports an hour later). That hold is now local.

@@ -7,7 +7,7 @@ import pytest
 
 from benchmarks.matching.network import START_TIME
 from fedspectra.coordinator.mailbox import Mailbox
-from fedspectra.protocol.evidence import Cursor
+from fedspectra.protocol.evidence import DAY_SECONDS, Cursor
 from tests.support.matching import BANK_IDS, Consortium, create_payments, drop_rows, select_faulty
 
 STEP = pl.col("step")
@@ -79,3 +79,12 @@ def test_incident_ends_with_the_last_faulty_slot_of_a_downtime(periods, restart_
     consortium.network.restart_bank("banka")
     ((incident,),) = consortium.run_steps(restart_step + 20).get_incidents().values()
     assert incident.ended_at == pytest.approx(START_TIME + periods[-1][1] * 300, abs=900)
+
+
+@pytest.mark.xfail(reason="the rows refute only the known rate", raises=AssertionError, strict=True)
+def test_incident_from_the_history_stays_open_at_a_lower_rate():
+    is_recent = pl.col("timestamp") > START_TIME - 2 * DAY_SECONDS
+    is_copied = (select_faulty(0.12, 0, 0) & is_recent) | select_faulty(0.02, 1, 80)
+    changes = {"banka": lambda rows: pl.concat([rows, rows.filter(is_copied)])}
+    consortium = Consortium(changes, create_payments(7, 150, 80, 5 * 288)).run_steps(24)
+    assert [each.is_open for each in consortium.get_incidents()["banka"]] == [True]
