@@ -21,16 +21,18 @@ I expected the error to come from accounts with few transfers, whose exact score
 
 **Fix.** `serve` keeps no messages, and encodes each partner for each score, as it did below 500,000 accounts. `client/serving/keeper.py` of commit b90055f4 has the earlier design.
 
-**Cost.** The serving benchmark at 1M accounts, one run each, with all processes on 3 cores:
+**Cost.** The serving benchmark at 10M accounts on 8 Zen 3 cores of an idle machine, three runs each. The first two columns alternated on one machine. The third ran afterwards on another of the same kind.
 
-| | Kept messages | Exact |
-|---|---|---|
-| 1,000 a second: median; p99, in ms | 0.53; 2.1 | 1.2; 4.8 |
-| 5,000 a second | 0.51; 3.5 | 755; 1,800, which is overload |
-| CPU per payment at 5,000 a second, in ms | 0.23 | 0.64 |
-| Seconds until the server is idle after its start | 45 | 29 |
+| | Kept messages (b90055f4) | Exact | Exact, with a partner table |
+|---|---|---|---|
+| p99 at 1,000 a second, in ms | 1.6, 1.7, 1.9 | 3.8, 4.7, 4.8 | 3.9, 3.5, 3.2 |
+| At 5,000; the target is 5 | 2.3, 2.3, 2.3 | 5.6, 7.0, 4.7 | 3.6, 3.5, 3.5 |
+| At 10,000 | 2.9, 4.0, 3.0 | 574, 477, 470 | 25, 57, 24 |
+| At 5,000 beside the client; the target is 12 | 16, 13, 17 | 133, 54, 63 | 113, 19, 60 |
+| CPU per payment at 5,000, in ms | 0.34 to 0.40 | 1.02 to 1.11 | 0.82 to 0.88 |
+| Seconds until idle, with compiled kernels | 24, 21 | 6, 6 | 6, 6 |
+| Anonymous GiB of the first process | 2.7 to 2.9 | 1.2 to 1.3 | 1.6 to 1.9 |
 
-On 8 cores, kept messages had given a p99 of 2.4 ms at 5,000 a second and 1M accounts, and 2.2 ms at 40M; beside the client, 5.1 and 12 ms. Neither was measured again, and the target of 5 ms may now be missed.
-In return, a new version applies at once, and `serve` needs no memory per node for messages.
+The table and the remaining miss have [their own entry](exact-scores-miss-the-latency-target.md). In return, a new version applies at once.
 
 **Test.** `tests/client/scoring/test_serving_accuracy.py`. It fails on the earlier code once that keeps messages for a small graph.

@@ -5,9 +5,11 @@ from msgspec.structs import replace
 
 from fedspectra.graph.build import build_graph
 from fedspectra.graph.version import Graph
-from fedspectra.learning import register_architecture
+from fedspectra.learning import create_initial_parameters, register_architecture
+from fedspectra.learning import payments as payments_module
 from fedspectra.learning.inference import Predictor, estimate_calibration
 from fedspectra.learning.inputs.sampling import NO_NODE
+from fedspectra.learning.inputs.selection import FANOUT
 from fedspectra.learning.payments import PaymentPredictor, Payments
 from fedspectra.tables.keys import compute_node_keys
 from tests.support.learning.small_banks import MODEL, TwoHopNetwork, create_frames, train_federated
@@ -75,3 +77,30 @@ def test_a_partner_table_changes_no_bit_of_a_score_and_is_skipped_without_memory
     np.testing.assert_array_equal(actual, without_table.predict_probabilities(*arguments))
     assert len(with_table.tables.partner_records) == graph.node_count
     assert len(without_table.tables.partner_records) == 0
+
+
+@pytest.mark.xfail(
+    reason="each score samples all partners again, so `serve` misses its p99 beside the client",
+    raises=AssertionError,
+    strict=True,
+)
+def test_a_repeated_payment_samples_no_more_transfers_than_two_hubs_have(monkeypatch):
+    accounts, transfers = create_frames(0)
+    hub_transfers = transfers.with_columns(pl.col("src") % 50, pl.col("dst") % 49)
+    graph = build_graph(accounts, pl.concat([transfers, hub_transfers]))
+    predictor = PaymentPredictor(Predictor(graph, create_initial_parameters(MODEL, seed=0), MODEL))
+    rows, encode_nodes, transfer_counts = np.array([5, 9]), payments_module.encode_nodes, []
+    nodes = graph.account_nodes[rows][None]
+    payments = Payments(nodes, graph.node_keys[nodes], np.float32([5000]), np.array([1.71e9]))
+    predictor.predict_probabilities(payments, np.zeros_like(rows), rows)
+
+    def count_transfers(tables, weights, indices, sample, *outputs):
+        transfer_counts.append(len(sample.partners))
+        encode_nodes(tables, weights, indices, sample, *outputs)
+
+    kernel = payments_module.compute_payment_logits
+    monkeypatch.setattr(payments_module, "compute_payment_logits", kernel.py_func)
+    monkeypatch.setattr(payments_module, "encode_nodes", count_transfers)
+    predictor.predict_probabilities(payments, np.zeros_like(rows), rows)
+
+    assert max(transfer_counts) <= 2 * 2 * FANOUT
