@@ -15,5 +15,6 @@ and a spool compares them with the topic once, and again after its log has chang
 **Cost.** `erase` asks the brokers twice, and waits 10 s if they do not answer. About 40 bytes per partition and erasure, which the replicas get only if they displace no id.
 
 **Not covered.** The first fix's limits hold where times remain, and for training examples.
+If `erase` reaches no broker, a clock that is 5 minutes ahead, or ahead before a reboot, still drops new records: `test_erasure_of_a_fast_clock_that_reaches_no_broker_drops_no_later_record` is an expected failure.
 
 **Test.** `tests/client/state/test_clock_steps.py`, `tests/tables/sources/test_kafka_erasure.py`.

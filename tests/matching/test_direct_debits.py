@@ -76,6 +76,30 @@ def test_phantom_credits_of_three_accounts_are_flagged_once_a_settlement_has_pas
     assert list(consortium.run_steps(110).get_incidents()) == ["banka"]
 
 
+TOLERATED_SHARE = pytest.mark.xfail(
+    reason="unmatched credits are tolerated up to the unknown collectors' share",
+    raises=AssertionError,
+    strict=True,
+)
+
+
+@pytest.mark.parametrize("collection_percentage", [0, pytest.param(20, marks=TOLERATED_SHARE)])
+def test_phantoms_of_10_percent_are_flagged_beside_rare_collectors(collection_percentage):
+    is_collection = (pl.col("dst_bank") == "banka") & (collection_percentage > REFERENCE % 100)
+    payments = create_payments(6, 200, 60).with_columns(
+        dst=pl.when(is_collection).then(5000 + REFERENCE % 99_991).otherwise("dst")
+    )
+
+    def add_phantoms(rows):
+        added = rows.filter(select_faulty(0.1, 5, 60))
+        added = added.with_columns(end_to_end_id=REFERENCE + 1, amount=pl.col("amount") + 1)
+        return pl.concat([rows, added])
+
+    changes = {name: book_at_settlement(name, is_collection, 30) for name in BANK_IDS}
+    consortium = Consortium(changes | {"banka": add_phantoms}, payments)
+    assert list(consortium.run_steps(60).get_incidents()) == ["banka"]
+
+
 @pytest.mark.xfail(reason="their credits equal phantoms until the settlement", strict=True)
 def test_four_times_the_usual_rare_collectors_flag_nobody():
     percentage = pl.when(TRUE_STEP > 0).then(20).otherwise(5)

@@ -10,10 +10,11 @@ SURGE_SLOT = 5
 """It is complete in the step after it."""
 
 
-def create_surge_network(bank_count, row_count, batch_share=0.0, step_count=10):
-    """All banks have 30 times their rows in `SURGE_SLOT`."""
+def create_surge_network(bank_count, row_count, batch_share=0.0, step_count=10, surge_factor=30):
+    """All banks have `surge_factor` times their rows in `SURGE_SLOT`."""
     network = Network((1,) * bank_count, step_count, batch_share, row_count)
-    debits = network.rng.poisson(40 * row_count / bank_count * (1 - np.eye(bank_count)))
+    surge_row_count = surge_factor * 4 * row_count / 3  # The daily cycle is at 4/3 of its mean.
+    debits = network.rng.poisson(surge_row_count / bank_count * (1 - np.eye(bank_count)))
     network.counts[START + SURGE_SLOT, :, DEBIT] = debits
     credits = network.rng.binomial(debits.T, 0.994 * (1 - batch_share))
     network.counts[START + SURGE_SLOT, :, CREDIT] = credits
@@ -29,6 +30,23 @@ def test_fault_is_flagged_with_one_usual_slot_and_a_surge(row_count, batch_share
     assert {name: each.kind for name, (each,) in incidents.items()} == dict.fromkeys(
         ("b02", "b05", "b07", "b08"), "drop"
     )
+
+
+SMALL_SURGE = pytest.mark.xfail(
+    reason="with few references or with batches, it is less evidence than a usual slot",
+    raises=AssertionError,
+    strict=True,
+)
+
+
+@pytest.mark.parametrize("surge_factor", [1, pytest.param(3, marks=SMALL_SURGE)])
+@pytest.mark.parametrize(("row_count", "batch_share"), [(300, 0.0), (1000, 0.3)])
+def test_threefold_surge_delays_no_flag(row_count, batch_share, surge_factor):
+    network = create_surge_network(12, row_count, batch_share, surge_factor=surge_factor)
+    for bank, factor in ((2, 0.8), (5, 0.8), (7, 0.5), (8, 0.8)):
+        network.scale_rows(bank, factor, SURGE_SLOT - 1)
+    incidents = Rounds(network).run_steps(range(SURGE_SLOT + 2)).incidents
+    assert sorted(incidents) == ["b02", "b05", "b07", "b08"]
 
 
 @pytest.mark.xfail(reason="late files have the same counts", strict=True)

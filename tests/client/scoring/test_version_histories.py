@@ -296,6 +296,73 @@ def test_restore_of_a_held_back_version_leaves_the_lost_one_scoring(
     assert processes.list_scoring_versions() == [chain.latest_version] * 3
 
 
+UNRECORDED_HOLD = pytest.mark.xfail(
+    reason="only a process that holds a version back and accepts a later one stores the hold",
+    raises=AssertionError,
+    strict=True,
+)
+
+
+@pytest.mark.parametrize(
+    "client_state",
+    [
+        "online",
+        *(pytest.param(each, marks=UNRECORDED_HOLD) for each in ("offline", "pinned", "restarted")),
+    ],
+)
+def test_restore_of_a_faulty_version_is_tested_although_no_rollback_followed_the_fault(
+    start_processes, client_state
+):
+    history = History(0)
+    processes = start_processes(history)
+    processes.run_client()
+    if client_state == "pinned":
+        VersionGate(processes.directory).pin_version(processes.fetch_version())
+    source_version = publish_versions(history, "faulty_round", "round")
+    if client_state != "offline":
+        processes.run_client()
+    if client_state == "restarted":
+        processes.restart_client()
+    history.is_training_faulty = False
+    lost_version = publish_versions(history, "round")
+    if client_state == "pinned":
+        VersionGate(processes.directory).unpin_version()
+    processes.run_client()
+
+    history.chain.restore_version(source_version)
+    history.faulty_versions.add(history.chain.latest_version)
+
+    assert processes.list_scoring_versions() == [lost_version] * 3
+
+
+MERGED_RANGES = pytest.mark.xfail(
+    reason="the two oldest skipped ranges are merged, with the remaining versions between them",
+    raises=AssertionError,
+    strict=True,
+)
+
+
+@pytest.mark.parametrize("is_offline", [False, True])
+@pytest.mark.parametrize("restore_count", [8, pytest.param(9, marks=MERGED_RANGES)])
+def test_many_restores_pass_no_faulty_version_if_the_accepted_one_remains(
+    start_processes, restore_count, is_offline
+):
+    history = History(0)
+    chain, processes = history.chain, start_processes(history)
+    chain.restore_version(chain.latest_version)
+    accepted_version = publish_versions(history, "round")
+    processes.run_client()
+    publish_versions(history, "faulty_round")
+
+    for _ in range(restore_count - 1):
+        chain.restore_version(chain.latest_version)
+        history.faulty_versions.add(chain.latest_version)
+        if not is_offline:
+            processes.run_client()
+
+    assert processes.list_scoring_versions() == [accepted_version] * 3
+
+
 def test_pin_outlasts_a_restore_but_its_end_accepts_no_dropped_version(start_processes, history):
     processes = start_processes(history)
     processes.run_client()

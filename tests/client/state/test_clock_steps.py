@@ -107,6 +107,29 @@ def test_erasure_of_a_fast_clock_covers_exactly_the_earlier_records(
         shutil.rmtree(machine.state / "spool")
 
 
+@pytest.mark.xfail(
+    reason="without the topic's end offsets, timestamps decide which records an erasure covers",
+    raises=AssertionError,
+    strict=True,
+)
+@pytest.mark.usefixtures("omit_topic_ends")
+@pytest.mark.parametrize(("seconds", "is_rebooted"), [(300, False), (STEP_SECONDS, True)])
+def test_erasure_of_a_fast_clock_that_reaches_no_broker_drops_no_later_record(
+    machine, monkeypatch, tmp_path, seconds, is_rebooted
+):
+    step_clock(monkeypatch, seconds)
+    machine.run_command("erase", 50)
+    step_clock(monkeypatch, 0)
+    time.sleep(0.002)  # A record's timestamp has whole milliseconds.
+    machine.bank.deliver_week(range(ACCOUNT_COUNT))
+    if is_rebooted:
+        (path := tmp_path / "boot_id").write_text("another")
+        monkeypatch.setattr("fedspectra.tables.erasure_ages._BOOT_ID_PATH", path)
+        update_directives(machine.state, lambda stored: stored)  # As the client's start does.
+    machine.ingest()
+    assert sum(50 in row[:2] for row in machine.read_spooled_rows()) == 4
+
+
 @pytest.mark.usefixtures("omit_topic_ends")
 def test_records_that_a_slow_clock_has_spared_are_erased_once_it_is_corrected(bank, monkeypatch):
     machine = Machine(bank)

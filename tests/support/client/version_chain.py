@@ -71,8 +71,7 @@ class VersionChain:
         for each in [each for each in self.downloads if each > source_version]:
             del self.downloads[each]
         lineage, self.latest_version = self.lineages[source_version], source_version
-        ranges = (*lineage.skipped_ranges, (source_version + 1, version))
-        lineage = msgspec.structs.replace(lineage, skipped_ranges=ranges)
+        lineage = lineage.add_restore(source_version, version)
         self._append_version("restore", source.policy, source.parameters, lineage, version)
 
     def fetch_version(self, state_directory, version=None, averager=None):

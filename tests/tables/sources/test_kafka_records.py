@@ -3,7 +3,7 @@
 import json
 import random
 import time
-from contextlib import closing
+from contextlib import closing, suppress
 
 import polars as pl
 import pytest
@@ -197,6 +197,22 @@ def test_topic_with_a_new_record_between_spooled_ones_stays_reported(bank):
     assert bank.store.get_latest().transfer_count == 4
 
 
+@pytest.mark.xfail(
+    reason="a partition has one offset, so no spooled record after a new one can be skipped",
+    raises=AssertionError,
+    strict=True,
+)
+def test_mirror_with_a_new_record_before_a_spooled_one_is_read(bank):
+    bank.ingest_records(create_transfers([1, 2, 3]), age_seconds=60)
+    bank.ingest_records(create_transfers([4]), age_seconds=40)
+    bank.cluster.recreate_topic("transfers")
+    for amounts, age_seconds in (([2, 9, 3], 50), ([5, 6], 0)):
+        with suppress(InputError):
+            bank.ingest_records(create_transfers(amounts), age_seconds=age_seconds)
+    transfers = bank.store.get_latest().iter_transfers()
+    assert sorted(amount for each in transfers for amount in each.amount) == [1, 2, 3, 4, 5, 6, 9]
+
+
 def test_topics_whose_brokers_are_a_parameter_have_separate_spools(bank):
     with closing(MockCluster()) as other:
         urls = []
@@ -334,6 +350,19 @@ def test_damaged_part_is_read_again_from_the_topic(bank, is_deleted):
     assert bank.ingest_records(create_transfers([6])).transfer_count == 5
     assert len(bank.store.read_problems()) == is_deleted
     assert is_deleted or pl.read_parquet(path).equals(expected_rows)
+
+
+@pytest.mark.xfail(
+    reason="a damaged part is an input problem until it expires", raises=AssertionError, strict=True
+)
+def test_damaged_part_that_the_topic_has_deleted_leaves_no_lasting_input_problem(bank):
+    for amount in (1, 2):
+        bank.ingest_records(create_transfers([amount]))
+    min(bank.directory.glob("spool/*/part-*")).write_bytes(b"damage")
+    bank.cluster.delete_records("transfers", 1)
+    for amount in (3, 4, 5):
+        bank.ingest_records(create_transfers([amount]))
+    assert bank.store.read_problems() == ()  # `/readyz` fails while there is one.
 
 
 @pytest.mark.parametrize("seed", range(6))
