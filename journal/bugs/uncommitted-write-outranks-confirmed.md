@@ -13,5 +13,6 @@ its previous one, so only the last can be confirmed and still rank so.
 **Cost.** One more pass over the log's last file.
 
 **Left.** An entry that a later leader has overwritten counts as committed once the commit index passes it. That matters only if the replica rejoins, and then stops before the bank's retry.
+The test's case `has_rejoined` is an expected failure. It appends the later leader's entry and commit index to the log itself.
 
 **Test.** `tests/coordinator/api/test_directives.py::test_write_in_the_log_of_a_deposed_leader_does_not_outrank_a_later_one`

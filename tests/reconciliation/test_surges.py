@@ -73,6 +73,24 @@ def test_surge_with_late_files_opens_no_incident(late_share, late_round_count, l
     assert rounds.run_steps(range(arrival_step, 14)).incidents == {}
 
 
+UNKNOWN_LATENESS = pytest.mark.xfail(
+    reason="the counts do not know allowed_lateness", raises=AssertionError, strict=True
+)
+
+
+@pytest.mark.parametrize("late_slot_count", [1, pytest.param(2, marks=UNKNOWN_LATENESS)])
+def test_files_of_usual_slots_that_are_at_most_15_minutes_late_open_no_incident(late_slot_count):
+    network = Network(step_count=12)
+    true_counts, rounds = network.counts.copy(), Rounds(network)
+    network.scale_rows(1, 0.75, 4, 4 + late_slot_count)
+    flagged_ids = set()
+    for step in range(12):
+        if step == 8:  # Slot 4 is complete in step 5.
+            network.counts = true_counts
+        flagged_ids.update(rounds.run_steps([step]).incidents)
+    assert flagged_ids == set()
+
+
 WEAK_BURST = pytest.mark.xfail(reason="a posting near BURST_FACTOR becomes the level", strict=True)
 
 

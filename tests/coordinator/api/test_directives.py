@@ -22,6 +22,7 @@ from fedspectra.protocol.base import compute_digest
 from fedspectra.protocol.errors import UnavailableError
 from tests.support.coordinator.cluster import run_cluster
 from tests.support.coordinator.etcd.root_header import commit_database
+from tests.support.coordinator.etcd.wal_records import overwrite_last_entry
 from tests.support.coordinator.restore.steps import (
     back_up,
     restore_cluster,
@@ -240,9 +241,19 @@ async def crash_after_write(cluster, content, is_commit_logged):
         os.truncate(path, next(each for each in segment.offsets if each > offset))
 
 
-@pytest.mark.parametrize("is_commit_logged", [False, True])
+OVERWRITTEN_ENTRY = pytest.mark.xfail(
+    reason="an overwritten entry counts as committed once the commit index passes it",
+    raises=AssertionError,
+    strict=True,
+)
+
+
+@pytest.mark.parametrize(
+    ("is_commit_logged", "has_rejoined"),
+    [(False, False), (True, False), pytest.param(True, True, marks=OVERWRITTEN_ENTRY)],
+)
 async def test_write_in_the_log_of_a_deposed_leader_does_not_outrank_a_later_one(
-    tmp_path, is_commit_logged
+    tmp_path, is_commit_logged, has_rejoined
 ):
     confirmed, unconfirmed = sorted([b"one", b"another"], key=compute_digest)
     async with run_cluster(tmp_path, {"a": 1}) as cluster:
@@ -252,6 +263,8 @@ async def test_write_in_the_log_of_a_deposed_leader_does_not_outrank_a_later_one
         shutil.copytree(directory, tmp_path / "common", ignore=shutil.ignore_patterns("*.sock:0"))
         await cluster.start_replicas(0)
         await crash_after_write(cluster, unconfirmed, is_commit_logged=False)
+        if has_rejoined:
+            overwrite_last_entry(*directory.glob("etcd/**/*.wal"))
         directory.rename(tmp_path / "deposed")
         (tmp_path / "common").rename(directory)
         await cluster.start_replicas(0)
