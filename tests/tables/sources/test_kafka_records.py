@@ -482,3 +482,21 @@ def test_older_record_right_after_the_deleted_ones_continues_the_log(bank):
     bank.cluster.send_records("transfers", create_transfers([3]), age_seconds=60)
     assert bank.ingest_records(create_transfers([4])).transfer_count == 4
     assert len(bank.store.read_problems()) == 1
+
+
+ADJACENT_LOG = pytest.mark.xfail(
+    reason="a partition that starts right after its last read record counts as the same log",
+    raises=AssertionError,
+    strict=True,
+)
+
+
+@pytest.mark.parametrize("start_offset", [pytest.param(3, marks=ADJACENT_LOG), 5])
+def test_mirror_that_starts_after_the_last_read_offset_repeats_no_record(bank, start_offset):
+    bank.ingest_records(create_transfers([1, 2, 3]), age_seconds=60)
+    bank.cluster.recreate_topic("transfers")
+    bank.cluster.send_records("transfers", create_transfers([1] * start_offset), age_seconds=90)
+    bank.cluster.delete_records("transfers", start_offset)
+    bank.cluster.send_records("transfers", create_transfers([2, 3]), age_seconds=90)
+    bank.ingest_records(create_transfers([4]))
+    assert bank.read_amounts() == [1, 2, 3, 4]
