@@ -74,23 +74,66 @@ The tables above are those of c2f58632. These came after it.
 The last review, of five fixes, found nothing, but did not replay envelopes or run replicas of 0.4 beside the admission of posts. Two intermittent test failures were fixed:
 a race with etcd's periodic commit, and colliding ports of the test links.
 
+## After the limits
+
+These came after b90055f4. Three independent tests covered the core, the clients and the operator's tools, and the fixes were tested by others than their authors.
+
+| | Lost data | Security | Wrong answer | Halt, memory | Promise, minor | All |
+|---|---|---|---|---|---|---|
+| Open before, and fixed | 1 | 1 | 8 | 4 | 5 | 19 |
+| Open before, and fixed in part | 2 | | 7 | 3 | | 12 |
+| New in earlier code | 3 | 2 | 20 | 2 | 8 | 35 |
+| Of those, open in whole or part | 1 | 1 | 7 | | 1 | 10 |
+| New in these fixes | 1 | 1 | 10 | 1 | 3 | 16 |
+| Of those, open in whole or part | 1 | | 3 | | 1 | 5 |
+
+| Open before | Fixed | Fixed in part |
+|---|---|---|
+| Lost data | A renamed Kafka key, with a new URL parameter | An erasure in 0.4's raft log; an `erase` under a fast clock |
+| Security | A restart showed changed rows. It now sends 5.2 MB, not 1.6 | |
+| Wrong answer | The look-back's onset; released delays; a growing part; a clock step while stopped; two weak peers; `serve`'s error; its rollback on a read-only state; weights across a skip | A large part; first rates; long postings; matching after a restart; direct debits; phantom credits; diverged updates after a rollback |
+| Halt, memory | An empty revocation file; cut replicas; slow readers; uploads' files | The stream's fit; mirrors and damaged spool parts; a silent replica |
+| Minor | A start of 12 MB; lost versions in `status`; a pending rollback at a restore; retention; a checkpoint's date | |
+
+| New in earlier code | Fixed | Open in whole or part |
+|---|---|---|
+| Lost data | Concurrent directive writes; a lost acceptance deletes examples | An incident's end after a restore or outage |
+| Security | `erase` misses logged bank codes | A counterparty learns of collectors |
+| Wrong answer | `restore-bank` repeats Kafka records, reverts labels, or takes a damaged part twice; an added feature drops accounts; an Iceberg overwrite; a pin on a full disk; a restore applies a withdrawn rollback; an abandoned model; a lost acceptance keeps a flag; a pause erases a lag; a value-dated batch; a log with higher offsets; restarting peers' histories | A discarded version scores; PostgreSQL's booleans; reloaded tables; a pin after the client's stop; a late source's batch; an incident from the history closes early; two late files |
+| Halt | A failed download; a skipped header and a new signing key | |
+| Minor | The data's age; Kafka's redelivery; a standby of 0.4 rewrites directives, in two ways; the way back omits the banks; a pinned standby's error; a withdrawal reported as lost | Items at a substitute |
+
+| New in these fixes | Fixed | Open in whole or part |
+|---|---|---|
+| Lost data | | An uncommitted write outranks a confirmed one |
+| Security | Erased records return after a failover | |
+| Wrong answer | Booleans change their meaning (reverted); earlier Kafka keys, in four ways; a restore passes a held version; a surge's late file | The ninth restore; large new collectors; a failover right after the last offset |
+| Halt | A purged topic | |
+| Promise, minor | Mailbox items before the takeover; a future-dated part at a restart | `serve`'s p99 beside a busy client |
+
+Not attempted: the order of rows in scores, full exports, a move in place, a skip under a fast clock, and the election at 50 Mbit/s. Issue 64's targets are missed, with
+[4.0 false alarms](who-books-first.md#result) per 400 bank-days and a recall that is 13 points below 0.4's. That run predates the last changes to matching and the counts.
+
 ## Gaps in the evidence
 
-- Not measured again: the README's detection figures, the ratio to Flower, 10,000 banks in three sites, and the gate's verdicts with one-byte states. The live upgrade scenario is ported to 0.4 but was not run.
-- Many new tests were not run against the unfixed source; the reproductions on real processes show those bugs. The reproductions' controls were not run again.
-- Fixed without a test in the suite: the returning primary, a lagging replica's 404, the cost of status polls, `renew-banks` and the renewed date, a revoked key as a duplicate client, the refusal of 0.3's
-  `update` incident, and the timeout of the directives' exchange. The known issues mark the open bugs that have no expected failure yet.
-- The fault checker no longer recomputes the suspicions of 0.4's versions, and does not model `feature_schema`. Its query of live scores follows the documented one, which accepts differing columns.
-- Still to do in the suite: the sleeps before assertions, the tests that are [less strict than in 0.3](targets.md#tests-that-are-less-strict-than-in-03), and the expected failure of `test_overload.py`, which is not strict and passes.
+- Not measured again: 400 complete clients since the fixes above, `serve` at 40M accounts, the ratio to Flower, 10,000 banks in three sites, and the gate's verdicts with one-byte states.
+- The [live upgrade](independent-check.md#the-live-upgrade-from-04) passed 61 of 62 checks, before the last fixes. The Helm charts' commands were only read, and Kafka only ran on librdkafka's mock.
+- Many new tests before b90055f4 were not run against the unfixed source; the reproductions on real processes show those bugs. The reproductions' controls were not run again.
+- The fixes of the uncommitted write and of the mailbox before the takeover were run only by their author, and read by another. The known issues mark the open bugs that have no expected failure.
+- The history check of the core does not check the mailbox's losses across a change of host. The fault checker and `verify` take a manifest's `rollback_version` on trust.
+- A stored profile with routines has no test. `test_overload.py` no longer asserts that a burst's uploads span a second, which was a speed inside an expected failure that could not fail. Another of its tests bounds the queues.
 
 ## Leads
 
 - Clients that share a machine without control groups each count the same spare memory. A gate of three or more hops can write to the system's temporary directory.
-- `Checkpoints` dates a part by its last row, so it may miss the correction of a file that is sorted newest first. A standby's second takeover may post its old note.
+- A standby's second takeover may post its old note.
 - Since the bulk lane yields to large posts, the last histories once took 27 s, not 10, beside paused banks. A replica once declared itself slow after another's kill.
 - At 1,500 synthetic banks, one of three runs exceeded a timeout of 70 s, which was not diagnosed. Banks of 0.4 loosen the cross-bank test of binary features by one.
-- An update that was accepted before a rollback is clipped against diverged norms. A zero delta with metrics counts as trained. After one proof of loss, higher ones get 503.
-- A restore drops `is_switch_due`. Helm's Secrets lack `started`. The weighting's timeout does not grow with the banks, and etcd grows at 12,000.
-- `retention_days` applies only at a snapshot or a start. `confirm-input` does not reach a standby. A held accounts table can get reader version 4 with 0.3's category codes.
+- After one proof of loss, higher ones get 503.
+- Helm's Secrets lack `started`. The weighting's timeout does not grow with the banks, and etcd grows at 12,000.
+- `confirm-input` does not reach a standby. A held accounts table can get reader version 4 with 0.3's category codes.
 - Healthy daily parts once opened a "69% drop". Counts now tolerate a fault that recurs at one time of day. A bank of 600 accounts without labels held 59 versions back.
 - Two reproductions of 0.2's lost versions timed out on a loaded machine, which was not diagnosed.
+- A slow download of the latest model may be aborted repeatedly. After a rollback, tiny unlabelled updates can clip healthy ones for a round. At 50 Mbit/s, a resumed follower once stayed unready for over 120 s.
+- The tolerance for unknown collectors delayed a wrong join's flag from 3 slots to 16. After two late files a drop takes nine parts, not three. After a stall of 40 slots, an incident of counts ended 10 slots late.
+- A monitor that 0.4 fitted misses a lost acceptance. `serve` once stayed unready for 180 s after a discarding restore. A mirror with a gap at the last read offset may go unnoticed.

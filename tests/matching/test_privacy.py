@@ -177,3 +177,15 @@ def test_sizes_do_not_show_whether_the_rows_of_a_restarted_bank_have_changed():
         run.run_steps(10)
         sizes.append([[*map(len, list_ciphertexts(run, *each))] for each in links])
     assert all(sizes[0]) and sizes[0] == sizes[1]
+
+
+@pytest.mark.xfail(
+    reason="a status also has the share of unknown collectors", raises=AssertionError, strict=True
+)
+def test_status_tells_a_counterparty_no_more_than_in_release_0_4(consortium):
+    keys = consortium.network.keys
+    pair_key = keys["bankb"].derive_pair_key("banka", keys["banka"].offer)
+    ciphertext = list_ciphertexts(consortium, "banka", "bankb")[-1]
+    bundle = msgspec.msgpack.decode(pair_key.decrypt_envelope(ciphertext), type=Bundle)
+    fields = msgspec.structs.asdict(bundle.hashes[0].status)
+    assert fields.keys() == {"slot", "watermark", "shares", "episodes"}
