@@ -88,3 +88,21 @@ def test_incident_from_the_history_stays_open_at_a_lower_rate():
     changes = {"banka": lambda rows: pl.concat([rows, rows.filter(is_copied)])}
     consortium = Consortium(changes, create_payments(7, 150, 80, 5 * 288)).run_steps(24)
     assert [each.is_open for each in consortium.get_incidents()["banka"]] == [True]
+
+
+UNRATED_DOWNTIME = pytest.mark.xfail(
+    reason="the peers' debits of a downtime of over 36 hours are no evidence, but date the end",
+    raises=AssertionError,
+    strict=True,
+)
+
+
+@pytest.mark.parametrize("restart_step", [90, pytest.param(470, marks=UNRATED_DOWNTIME)])
+def test_incident_of_lost_credits_does_not_end_before_its_fault(restart_step):
+    last_faulty_step, last_step = restart_step - 30, restart_step + 45
+    changes = {"banka": FAULTS["lost_credits"](last_faulty_step)}
+    consortium = Consortium(changes, create_payments(4, 150, last_step)).run_steps(30)
+    consortium.step = restart_step
+    consortium.network.restart_bank("banka")
+    ((incident,),) = consortium.run_steps(last_step).get_incidents().values()
+    assert incident.ended_at >= START_TIME + (last_faulty_step - 3) * 300

@@ -500,3 +500,17 @@ def test_mirror_that_starts_after_the_last_read_offset_repeats_no_record(bank, s
     bank.cluster.send_records("transfers", create_transfers([2, 3]), age_seconds=90)
     bank.ingest_records(create_transfers([4]))
     assert bank.read_amounts() == [1, 2, 3, 4]
+
+
+DECIMAL_TEXTS = pytest.mark.xfail(
+    reason="two text columns are compared as text", raises=AssertionError, strict=True
+)
+
+
+@pytest.mark.parametrize("text", ["20.50", pytest.param("20.5", marks=DECIMAL_TEXTS)])
+def test_equal_amounts_in_two_texts_keep_the_earlier_key(bank, text):
+    bank.ingest_records(create_transfers([1.5]))
+    bank.set_options(columns={"amount": "value"})
+    assert bank.read_amounts() == [1.5]
+    bank.cluster.send_records("transfers", create_transfers([text], value="20.50"))
+    assert bank.read_amounts() == [1.5, 20.5]
