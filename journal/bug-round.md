@@ -84,8 +84,8 @@ These came after b90055f4. Three independent tests covered the core, the clients
 | Open before, and fixed in part | 2 | | 7 | 3 | | 12 |
 | New in earlier code | 3 | 2 | 20 | 2 | 8 | 35 |
 | Of those, open in whole or part | 1 | 1 | 7 | | 1 | 10 |
-| New in these fixes | 1 | 1 | 10 | 1 | 3 | 16 |
-| Of those, open in whole or part | 1 | | 3 | | 1 | 5 |
+| New in these fixes | 1 | 1 | 12 | 1 | 3 | 18 |
+| Of those, open in whole or part | 1 | | 5 | | 1 | 7 |
 
 | Open before | Fixed | Fixed in part |
 |---|---|---|
@@ -107,7 +107,7 @@ These came after b90055f4. Three independent tests covered the core, the clients
 |---|---|---|
 | Lost data | | An uncommitted write outranks a confirmed one |
 | Security | Erased records return after a failover | |
-| Wrong answer | Booleans change their meaning (reverted); earlier Kafka keys, in four ways; a restore passes a held version; a surge's late file | The ninth restore; large new collectors; a failover right after the last offset |
+| Wrong answer | Booleans change their meaning (reverted); earlier Kafka keys, in four ways; a restore passes a held version; a surge's late file | The ninth restore; large new collectors; a failover right after the last offset; two texts of one amount; an early end after a long downtime |
 | Halt | A purged topic | |
 | Promise, minor | Mailbox items before the takeover; a future-dated part at a restart | `serve`'s p99 beside a busy client |
 

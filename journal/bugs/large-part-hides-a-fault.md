@@ -29,7 +29,7 @@ On the unused seeds 7100 and 7101 of `mixed_rails`, `instant_rail` and `clearing
 [long postings](long-posting-flags-healthy-bank.md) and [delays](released-delay-flags-healthy-bank.md) altered no catch and no delay: 76 of 90 faults, 70 in time, and one false `id_gaps` in 249 bank-days.
 That is too short to show a change in the rate of false alarms.
 
-With 12 real clients and the options of the first run, all three drops of 20% were flagged in the first round after the large part, as 21%, and no healthy bank was. 400 clients were not run again.
+With 12 real clients and the options of the first run, all three drops of 20% were flagged in the first round after the large part, as 21%, and no healthy bank was. A second run, at 8862c851 without the doubling, had the same result. 400 clients were not run again.
 
 ## What failed
 - **Testing each pair against the bank's common effect.** References with a drop of 20% then looked like postings, so only 4 of 12 faulty banks were flagged.
