@@ -7,11 +7,9 @@ If the change followed those records, their amount was empty, as documented.
 
 **Cause.** The two keys were compared only at the change.
 
-**Fix.** Each new part is compared too. `renamed_keys` still overrides the result. Beside fractions, the values are compared as numbers:
-as text, 2 differed from 2.0, which emptied the earlier records of a producer that wrote both keys alike.
-
-**Failed at first.** A part with only whole numbers was still compared as text. In another model's run, one new record with `20` and `"20.00"` emptied 1,000 earlier amounts. Decimals that are all zero are now ignored.
+**Fix.** Each new part is compared too. `renamed_keys` still overrides the result.
+The comparison had bugs of its own, with [a number's type](number-type-refuted-earlier-kafka-key.md), [whole numbers](whole-number-refuted-earlier-kafka-key.md) and [two texts](equal-amount-texts-refute-earlier-kafka-key.md).
 
 **Cost.** After a change of `columns`, two columns of each new part that has both keys are read once more.
 
-**Test.** `tests/tables/sources/test_kafka_records.py`.
+**Test.** `test_record_after_the_change_of_columns_shows_the_other_meaning_too` in `tests/tables/sources/test_kafka_records.py`.

@@ -9,6 +9,9 @@ A model that tested the clients and connectors gave it as a lead. It is open.
 **Failed attempt.** d938fe5d spooled it as a boolean, and converted the parts of release 0.4. A model that reviewed it upgraded a real bank whose model had such a category. The same version then had 0 fraud accounts
 among its top 100, against 86 before, and the bank was flagged for a `features` fault. As a number, the column gave 86 both times. Trained models and stored examples have the earlier codes, so the change was reverted.
 
+**No local fix exists.** Release 0.4 gives the two banks different codes for one value, so any common code changes the input of a trained model at one of them.
+Converting the stored examples would not help, because the failed attempt's 0 of 100 came from the model's weights. Choosing the codes by the model's age needs a new field in the policy, which a bank of 0.4 decodes strictly.
+
 **A fix** must change the codes of all banks at once, together with the model. Giving the model the feature `x` in place of its bits does that.
 
 **Test.** `tests/tables/sources/test_postgresql.py` has the codes of release 0.4, and an expected failure for Parquet's.

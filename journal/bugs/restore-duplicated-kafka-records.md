@@ -8,7 +8,7 @@ Found by a model that tested the clients and connectors, on real processes. Rele
 
 **Fix.** `spool_alignment.py` pairs records by partition, offset and the digest of their bytes. The rest are paired by content, as for a mirror, unless they are later than the other spool's end.
 If a part is from release 0.4, the content is a hash of the cells that ignores types and the spelling of keys.
-A damaged part whose records the backup adds is dropped. It would otherwise have been read from the topic too.
+A damaged part [could repeat records too](restore-took-damaged-part-twice.md).
 
 **Cost.** See [the order of the merge](restore-reverted-kafka-labels.md).
 

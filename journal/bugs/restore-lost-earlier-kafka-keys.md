@@ -6,10 +6,6 @@ Found by a model that reviewed [the fix for renamed keys](renamed-kafka-key.md),
 
 **Cause.** The merge added the backup's records, but not the keys that its spool had recorded for each role.
 
-**Fix.** It adds those too.
-
-**Failed at first.** That brought back a key which a record after the backup had [refuted](earlier-kafka-key-kept-another-meaning.md), as another model showed on real processes. The merge now compares the keys in all parts.
-
-**Cost.** After a change of `columns`, a restore reads two columns of each part that has both keys.
+**Fix.** It adds those too. At first that [brought back a refuted key](restore-revived-refuted-kafka-key.md).
 
 **Test.** `tests/tables/sources/test_spool_merge.py`.
