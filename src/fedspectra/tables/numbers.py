@@ -60,6 +60,14 @@ def parse_plain_numbers(text: pl.Expr, context: FileContext) -> pl.Expr:
     return text.cast(pl.Float64, strict=False)
 
 
+def list_number_readings(values: pl.Series) -> list[pl.Series]:
+    """Return `values` as Float64 under each decimal separator, with null for each non-number."""
+    if not is_text(values):
+        return [values.cast(pl.Float64, strict=False)]
+    text = _remove_decoration(clean_text(values))
+    return [_parse_with_separator(text, separator) for separator in _NUMBER_PATTERNS]
+
+
 def _parse_numbers(values: pl.Series, context: FileContext) -> pl.Series:
     numbers = values.to_frame().select(parse_plain_numbers(pl.first(), context)).to_series()
     if numbers.null_count() == values.null_count():

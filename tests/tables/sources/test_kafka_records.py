@@ -502,12 +502,7 @@ def test_mirror_that_starts_after_the_last_read_offset_repeats_no_record(bank, s
     assert bank.read_amounts() == [1, 2, 3, 4]
 
 
-DECIMAL_TEXTS = pytest.mark.xfail(
-    reason="two text columns are compared as text", raises=AssertionError, strict=True
-)
-
-
-@pytest.mark.parametrize("text", ["20.50", pytest.param("20.5", marks=DECIMAL_TEXTS)])
+@pytest.mark.parametrize("text", ["20.50", "20.5", "020.500", "EUR 20.50", "20,5", 20.5])
 def test_equal_amounts_in_two_texts_keep_the_earlier_key(bank, text):
     bank.ingest_records(create_transfers([1.5]))
     bank.set_options(columns={"amount": "value"})

@@ -6,13 +6,23 @@ another value, and the used key has become correspondingly rarer since it appear
 """
 
 from collections.abc import Collection, Sequence
+from contextlib import suppress
+from itertools import product
 from typing import NamedTuple
 
 import msgspec
 import polars as pl
 
+from fedspectra.protocol.errors import InputError
 from fedspectra.tables.columns import normalize_name
+from fedspectra.tables.context import FileContext
+from fedspectra.tables.numbers import list_number_readings
+from fedspectra.tables.source import TableOptions
+from fedspectra.tables.text import clean_text
+from fedspectra.tables.text_times import DATE_PREFIX
+from fedspectra.tables.timestamps import convert_timestamps
 
+_SLICE_ROW_COUNT = 4096
 _MIN_RECORD_COUNT = 10
 """At its present share, the new key must be expected this often before and after it appeared."""
 
@@ -62,16 +72,32 @@ def count_keys(rows: pl.DataFrame, used_names: Collection[str]) -> KeyCounts:
 
 
 def has_conflict(first: pl.Series, second: pl.Series) -> bool:
-    """Return whether a row has different values in the two columns."""
+    """Return whether a row has different values in the two columns, and not two notations of one.
+
+    A column's type depends on the other records of its part, so it decides nothing.
+    """
+    rows = pl.DataFrame({"first": first, "second": second}).drop_nulls()
     if first.dtype == second.dtype:
-        return bool((first != second).any())
-    # A column's type depends on the other records of its part, so 2 equals 2.0 and "2.00".
-    if pl.Float64 in (first.dtype, second.dtype):
-        left, right = (each.cast(pl.Float64, strict=False) for each in (first, second))
-    else:  # A float cannot hold every id.
-        left, right = (e.cast(pl.String).str.replace(r"\.0+$", "") for e in (first, second))
-    is_different = left.ne_missing(right)
-    return bool((is_different & first.is_not_null() & second.is_not_null()).any())
+        rows = rows.filter(pl.col("first") != pl.col("second"))
+    return not all(_match_values(*each).all() for each in rows.iter_slices(_SLICE_ROW_COUNT))
+
+
+def _match_values(first: pl.Series, second: pl.Series) -> pl.Series:
+    """Return whether each row has the same text, number or time, or a missing marker."""
+    left, right = (clean_text(each).str.replace(r"^(\d+)\.0+$", "${1}") for each in (first, second))
+    is_equal = (left == right).fill_null(True)
+    # A float cannot hold every id, and the ids "007" and "7" differ.
+    is_number = ~(left.str.contains(r"^\d+$") & right.str.contains(r"^\d+$"))
+    for numbers, others in product(*map(list_number_readings, (first, second))):
+        is_equal |= (is_number & (numbers == others)).fill_null(False)
+    if any(each.str.contains(DATE_PREFIX).any() for each in (left, right)):
+        with suppress(InputError):
+            times, others = (
+                convert_timestamps(each, FileContext("", TableOptions(), has_records=True))
+                for each in (first, second)
+            )
+            is_equal |= times == others
+    return is_equal
 
 
 def find_renamed_keys(parts: Sequence[KeyCounts], ignored: Collection[str]) -> list[RenamedKey]:
