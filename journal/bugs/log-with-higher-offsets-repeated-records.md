@@ -12,7 +12,7 @@ A new spool also had an erased customer's record again, which it did not before 
 **Failed at first.** The same log counted as another once its read records were deleted, if the next one was 5 ms older than the last. With a part of release 0.4, that was a conflict, and
 the ingest stopped, as another model showed on real processes. A partition that starts right after its last read record, or after a transaction's marker, now continues it.
 
-**Not covered.** The other log starts at that offset, or with a record of the same millisecond. If the same log has lost unread records, and starts with an older one than the last that was read, it is compared like a mirror.
+**Not covered.** A log that starts at that offset, or with a record of the same millisecond, has [its own entry](adjacent-mirror-repeats-records.md). If the same log has lost unread records, and starts with an older one than the last that was read, it is compared like a mirror.
 
 **Cost.** One more fetch after the broker has deleted unread records.
 

@@ -7,7 +7,7 @@ from contextlib import closing, suppress
 
 import polars as pl
 import pytest
-from confluent_kafka import KafkaError, Producer
+from confluent_kafka import Consumer, KafkaError, Producer
 from msgspec.structs import replace
 
 from fedspectra.client.inspection import inspect_source
@@ -484,14 +484,15 @@ def test_older_record_right_after_the_deleted_ones_continues_the_log(bank):
     assert len(bank.store.read_problems()) == 1
 
 
-ADJACENT_LOG = pytest.mark.xfail(
-    reason="a partition that starts right after its last read record counts as the same log",
-    raises=AssertionError,
-    strict=True,
-)
+def test_repeated_value_right_after_the_deleted_records_is_a_new_record(bank):
+    bank.ingest_records(create_transfers([1]), age_seconds=90)
+    bank.ingest_records(create_transfers([2]), age_seconds=30)
+    bank.cluster.delete_records("transfers", 2)
+    bank.ingest_records(create_transfers([1]), age_seconds=60)
+    assert sorted(bank.read_amounts()) == [1, 1, 2]
 
 
-@pytest.mark.parametrize("start_offset", [pytest.param(3, marks=ADJACENT_LOG), 5])
+@pytest.mark.parametrize("start_offset", [3, 4, 5])
 def test_mirror_that_starts_after_the_last_read_offset_repeats_no_record(bank, start_offset):
     bank.ingest_records(create_transfers([1, 2, 3]), age_seconds=60)
     bank.cluster.recreate_topic("transfers")
@@ -500,6 +501,45 @@ def test_mirror_that_starts_after_the_last_read_offset_repeats_no_record(bank, s
     bank.cluster.send_records("transfers", create_transfers([2, 3]), age_seconds=90)
     bank.ingest_records(create_transfers([4]))
     assert bank.read_amounts() == [1, 2, 3, 4]
+
+
+def test_adjacent_mirror_that_starts_with_an_unknown_record_repeats_none(bank):
+    now = time.time()
+    bank.ingest_records(create_transfers([2, 3]), age_seconds=60, now=now)
+    bank.cluster.recreate_topic("transfers")
+    bank.cluster.send_records("transfers", create_transfers([1, 1]), age_seconds=90)
+    bank.cluster.delete_records("transfers", 2)
+    bank.cluster.send_records("transfers", create_transfers([1]), age_seconds=90)
+    bank.cluster.send_records("transfers", create_transfers([2, 3]), age_seconds=60, now=now)
+    bank.ingest_records(create_transfers([4]))
+    assert bank.read_amounts() == [2, 3, 4]
+
+
+@pytest.mark.parametrize(
+    "amounts",
+    [[3, 4, None, 5], [0, 1, None, 2, 3, 4, 5], [1, 2, None, 4, 5]],
+    ids=["lower offsets", "higher offsets", "compacted"],
+)
+def test_log_with_a_gap_at_the_last_read_offset_gives_each_record_once(bank, monkeypatch, amounts):
+    class CompactedConsumer(Consumer):
+        """The mock cluster has neither compaction nor transaction markers."""
+
+        def consume(self, *arguments):
+            return [each for each in super().consume(*arguments) if each.value() != b"gap"]
+
+    def send_amounts(amounts):
+        for amount in amounts:
+            records = [b"gap"] if amount is None else create_transfers([amount])
+            bank.cluster.send_records("transfers", records, 0, 60 - (amount or 0), now)
+
+    now = time.time()
+    monkeypatch.setattr("fedspectra.tables.sources.kafka.Consumer", CompactedConsumer)
+    send_amounts([1, 2, 3])
+    bank.ingest_records([])
+    bank.cluster.recreate_topic("transfers")
+    send_amounts(amounts)
+    bank.ingest_records([])
+    assert bank.read_amounts() == sorted({1, 2, 3, *filter(None, amounts)})
 
 
 @pytest.mark.parametrize("text", ["20.50", "20.5", "020.500", "EUR 20.50", "20,5", 20.5])

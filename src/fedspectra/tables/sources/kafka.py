@@ -26,7 +26,11 @@ from fedspectra.tables.json_records import create_frame, list_columns
 from fedspectra.tables.parts import Listing, SkippedFile
 from fedspectra.tables.source import TableOptions
 from fedspectra.tables.sources.kafka_log import TopicLog, describe_message
-from fedspectra.tables.sources.kafka_overlap import restart_log, skip_spooled_records
+from fedspectra.tables.sources.kafka_overlap import (
+    find_log_difference,
+    restart_log,
+    skip_spooled_records,
+)
 from fedspectra.tables.sources.kafka_records import DecodedMessages, decode_messages
 from fedspectra.tables.sources.key_aliases import (
     parse_renamed_keys,
@@ -196,7 +200,7 @@ class KafkaSource:
 
     def _follow_log(self, log: TopicLog, spool: Spool) -> None:
         """Move the offsets of `spool` to its first unread records, if `log` is another one."""
-        if difference := log.find_difference(spool.record):
+        if difference := find_log_difference(log, spool):
             spool.commit()
             restart_log(log, spool)
 
@@ -236,7 +240,7 @@ class KafkaSource:
         if names := ends.keys() - matches.keys():
             with closing(Consumer(self._properties)) as consumer:
                 log = TopicLog(consumer, self._topic, _TIMEOUT)
-                if not log.find_difference(spool.record):
+                if not find_log_difference(log, spool):
                     matches.update((name, log.has_end(ends[name])) for name in names)
 
     def _load_erasures(self, spool: Spool, latest_time: float = 0.0) -> tuple[Erasure, ...]:

@@ -5,8 +5,10 @@ consumer is told of neither between two runs, so it fetches each partition's las
 """
 
 import time
-from collections.abc import Iterator
-from typing import Any
+from collections import defaultdict
+from collections.abc import Callable, Collection, Iterator, Mapping
+from itertools import chain
+from typing import Any, NamedTuple
 
 import xxhash
 from confluent_kafka import KafkaError, KafkaException, TopicPartition
@@ -17,6 +19,15 @@ from fedspectra.tables.sources.spool import OffsetRanges, SpoolRecord, TopicStat
 _POLL_TIMEOUT = 0.01
 _BATCH_POLL_TIMEOUT = 0.05
 _POLL_RECORD_COUNT = 10_000
+_Positions = defaultdict[LastRecord, list[tuple[int, int]]]
+
+
+class _Comparison(NamedTuple):
+    """What the offsets of the last records that were read show of a log."""
+
+    difference: str | None
+    successors: Mapping[int, LastRecord] = {}
+    """By partition, the record after a missing one that the log can have at another offset."""
 
 
 class TopicLog:
@@ -69,16 +80,33 @@ class TopicLog:
     def has_end(self, end: TopicEnd) -> bool:
         """Return whether nothing contradicts that `end` was an end of this log."""
         state = TopicState(dict(enumerate(end.offsets)), dict(end.last_records))
-        return self.find_difference(SpoolRecord(topic=state)) is None
+        return self.find_difference(SpoolRecord(topic=state), lambda _: False) is None
 
-    def find_difference(self, spool: SpoolRecord) -> str | None:
-        """Return how the topic contradicts what `spool` has read, or None if it does not."""
+    def find_difference(self, spool: SpoolRecord, is_spooled: Callable[[Any], bool]) -> str | None:
+        """Return how the topic contradicts what `spool` has read, or None if it does not.
+
+        `is_spooled` returns whether the spool has the record of a message.
+        """
+        difference, successors = self._compare_offsets(spool)
+        for index, successor in successors.items():
+            last, high = spool.topic.last_records[index], self.ranges[index][1]
+            if successor.time <= last.time:
+                batch = next(self.iter_batches({index: (successor.offset, high)}, 1), [])
+                if any(map(is_spooled, batch[:1])):
+                    return f"partition {index} has a spooled record at offset {successor.offset}"
+            for _, offset in self._find_positions([last], {index: self.ranges[index]})[last]:
+                return f"partition {index} has the record of offset {last.offset} at {offset}"
+        return difference
+
+    def _compare_offsets(self, spool: SpoolRecord) -> _Comparison:
         state = spool.topic
         for index, offset in state.offsets.items():
             if offset > (high := self.ranges.get(index, (0, 0))[1]):
                 # No record will match this one once the partition has grown.
                 state.last_records.setdefault(index, LastRecord(offset - 1, 0, ""))
-                return f"partition {index} ends at offset {high}, but {offset} were read"
+                return _Comparison(
+                    f"partition {index} ends at offset {high}, but {offset} were read"
+                )
         unknown = {  # Release 0.4 has stored no last records.
             index: offset - 1
             for index, offset in state.offsets.items()
@@ -87,29 +115,44 @@ class TopicLog:
         for index, record in self._fetch_records(unknown).items():
             if record.offset == unknown[index]:
                 state.last_records[index] = record
-        known = {  # A partition that starts right after its last record, or a marker, continues it.
-            index: record
-            for index, record in state.last_records.items()
-            if not 0 < self.ranges[index][0] - record.offset <= 2
-        }
+        known = state.last_records
         fetched = self._fetch_records(
             {index: max(record.offset, self.ranges[index][0]) for index, record in known.items()}
         )
-        absent = {}
+        absent, successors = {}, {}
         for index, record in known.items():
+            first = fetched.get(index)
             if record.offset < (low := self.ranges[index][0]):
-                # Retention deletes the oldest records, so an older one belongs to another log.
-                first = fetched.get(index)
-                if first and (first.time < record.time or first.digest == record.digest):
-                    return f"partition {index} starts with an earlier record at offset {low}"
-            elif index not in fetched or fetched[index].offset != record.offset:
+                # Retention deletes the oldest records, so an older one belongs to another log. But
+                # times need not ascend, and it often deletes up to the last record or its marker.
+                if first and first.time < record.time and low - record.offset > 2:
+                    return _Comparison(f"partition {index} starts with an earlier record at {low}")
+                if first and first.time <= record.time:
+                    successors[index] = first
+            elif not first or first.offset != record.offset:
                 absent[index] = low  # Compacted, or now a transaction's marker.
-            elif fetched[index].digest != record.digest:
-                return f"partition {index} has another record at offset {record.offset}"
+                successors |= {index: first} if first else {}
+            elif first.digest != record.digest:
+                return _Comparison(
+                    f"partition {index} has another record at offset {record.offset}"
+                )
         for index, first in self._fetch_records(absent).items():
             if first.offset < known[index].offset and first.time > find_end_time(spool):
-                return f"partition {index} has a new record at offset {first.offset}"
-        return None
+                return _Comparison(f"partition {index} has a new record at offset {first.offset}")
+        return _Comparison(None, successors)
+
+    def _find_positions(self, records: Collection[LastRecord], ranges: OffsetRanges) -> _Positions:
+        """Return the partition and the offset of each copy of `records` in `ranges`."""
+        positions: _Positions = defaultdict(list)
+        by_time: defaultdict[int, set[LastRecord]] = defaultdict(set)
+        for record in records:
+            by_time[record.time].add(record)
+        batches = self.iter_batches(ranges, _POLL_RECORD_COUNT) if records else ()
+        for message in chain.from_iterable(batches):
+            for record in by_time.get(message.timestamp()[1], ()):
+                if record.digest == describe_message(message).digest:
+                    positions[record].append((message.partition(), message.offset()))
+        return positions
 
     def _fetch_records(self, offsets: dict[int, int]) -> dict[int, LastRecord]:
         """Return the first record from its offset on, for each partition that has one."""

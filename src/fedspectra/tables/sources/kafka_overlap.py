@@ -17,6 +17,24 @@ from fedspectra.tables.sources.spool import POSITION_COLUMNS, Spool
 _BATCH_RECORD_COUNT = 100_000
 
 
+def find_log_difference(log: TopicLog, spool: Spool) -> str | None:
+    """Return how `log` contradicts what `spool` has read, or None if it does not."""
+
+    def is_spooled(message: Any) -> bool:
+        """Return whether a row has the value of `message`, and no earlier time."""
+        (digest,), time_ms = hash_values([message]), message.timestamp()[1]
+        damaged_names, columns = spool.list_damaged_names(), [*POSITION_COLUMNS[2:]]
+        for name, part in spool.record.parts.items():
+            is_candidate = part.max_cursor >= time_ms and name not in damaged_names
+            if is_candidate and columns[1] in spool.list_columns(name):
+                times, digests = spool.read_part(name, columns)
+                if digest in digests.filter(times >= time_ms):
+                    return True
+        return False
+
+    return log.find_difference(spool.record, is_spooled)
+
+
 def restart_log(log: TopicLog, spool: Spool) -> None:
     """Make `spool` forget its positions, which are not those of `log`."""
     state = spool.record.topic
