@@ -38,6 +38,15 @@ class TopicEnd(msgspec.Struct, frozen=True, order=True, array_like=True):
     """By partition, the offset of the next record."""
     last_records: tuple[tuple[int, LastRecord], ...]
     """With its partition. Under the same URL, a mirror or a new topic has others."""
+    is_lower_bound: bool = False
+    """Whether the brokers did not answer, so that this is only how far the spool had read."""
+
+
+class EndBounds(msgspec.Struct, frozen=True, array_like=True):
+    """By partition, the offsets between which a log ended at an erasure. Either can be unknown."""
+
+    lower: dict[int, int]
+    upper: dict[int, int]
 
 
 class Erasure(msgspec.Struct, frozen=True, order=True, array_like=True, omit_defaults=True):
@@ -53,7 +62,7 @@ class Erasure(msgspec.Struct, frozen=True, order=True, array_like=True, omit_def
     corrected_at: float = 0.0
     """If `erased_at` has proved to be in the future, the time at which it did."""
     topic_ends: tuple[TopicEnd, ...] = ()
-    """Those of the topics that were reachable. In them, offsets take the place of `cutoff`."""
+    """In these topics, offsets take the place of `cutoff` as far as they are known."""
 
     @property
     def cutoff(self) -> float:

@@ -1,7 +1,9 @@
 """An erasure's offsets apply only to the log that they were read from."""
 
+import shutil
 import time
-from contextlib import closing
+from contextlib import closing, nullcontext
+from unittest.mock import patch
 
 import polars as pl
 import pytest
@@ -24,14 +26,22 @@ class Topic:
         url = f"kafka://{self.cluster.address}/payments?interval_seconds=0{parameters}"
         return parse_url(url, self.directory / "spool")
 
-    def send_payments(self, *pairs, key="dst", age_seconds=0):
+    def send_payments(self, *pairs, key="dst", age_seconds=0, partition=0):
         records = [{"src": 1, key: payee, "amount": amount} for payee, amount in pairs]
-        self.cluster.send_records("payments", records, age_seconds=age_seconds, now=self.now)
+        self.cluster.send_records("payments", records, partition, age_seconds, self.now)
 
-    def record_erasure(self, account_id):
+    def recreate_log(self, start_offset=0):
+        self.cluster.recreate_topic("payments")
+        if start_offset:
+            self.send_payments(*[(2, 0)] * start_offset, age_seconds=900)
+            self.cluster.delete_records("payments", start_offset)
+
+    def record_erasure(self, account_id, clock_error=-10, is_reachable=True):
         keys = compute_node_keys(pl.Series([account_id])).tobytes()
-        end = KafkaSource(self.create_url(), TableOptions()).read_end()
-        erasure = Erasure(self.now - 10, keys, b"", topic_ends=(end,))
+        failure = patch("fedspectra.tables.sources.kafka.TopicLog", side_effect=TimeoutError)
+        with nullcontext() if is_reachable else failure:
+            end = KafkaSource(self.create_url(), TableOptions()).read_end()
+        erasure = Erasure(self.now + clock_error, keys, b"", topic_ends=(end,) if end else ())
         update_directives(self.directory, lambda _: Directives(erasures=(erasure,)))
 
     def read_amounts(self, parameters=""):
@@ -88,3 +98,76 @@ def test_log_with_higher_offsets_repeats_no_spooled_or_erased_record(topic, is_s
     topic.send_payments((2, 3), (2, 4), age_seconds=60)
     topic.send_payments((3, 5))
     assert topic.read_amounts() == [1, 3, 4, 5]
+
+
+@pytest.mark.parametrize("is_spooled", [False, True])
+@pytest.mark.parametrize("clock_error", [300, -300])
+@pytest.mark.parametrize("start_offset", [1, 3, 9])
+def test_mirror_has_the_erasure_at_the_same_record(topic, is_spooled, clock_error, start_offset):
+    def send_earlier_payments():
+        topic.send_payments((2, 1), (3, 2), age_seconds=60)
+        topic.send_payments((3, 3), age_seconds=60)
+
+    send_earlier_payments()
+    assert not is_spooled or topic.read_amounts() == [1, 2, 3]
+    topic.record_erasure(3, clock_error)
+    topic.recreate_log(start_offset)
+    send_earlier_payments()
+    topic.send_payments((3, 4), (2, 5))
+    # Deleting the rows that were already spooled is the job of `apply_erasures`.
+    assert topic.read_amounts() == [1, *[2, 3] * is_spooled, 4, 5]
+
+
+def test_erased_record_that_a_mirror_repeats_after_the_last_one_stays_erased(topic):
+    topic.send_payments((3, 1), (2, 2), age_seconds=60)
+    topic.record_erasure(3)
+    topic.recreate_log(5)
+    topic.send_payments((3, 1), (2, 2), (3, 1), age_seconds=60)
+    assert topic.read_amounts() == [2]
+
+
+def test_mirror_with_other_partitions_does_not_bound_the_erasure(topic):
+    topic.send_payments((2, 1), age_seconds=60)
+    topic.send_payments((3, 2), age_seconds=30, partition=1)
+    topic.send_payments((2, 3), age_seconds=50, partition=1)
+    topic.record_erasure(3)
+    topic.recreate_log(5)
+    for payment, age_seconds in (((2, 1), 60), ((3, 2), 30), ((2, 3), 50)):
+        topic.send_payments(payment, age_seconds=age_seconds)
+    assert topic.read_amounts() == [1, 3]
+
+
+@pytest.mark.parametrize("is_mirrored", [False, True])
+def test_erasure_that_reaches_no_broker_covers_the_spooled_offsets(topic, is_mirrored):
+    topic.send_payments((3, 1), (2, 2), age_seconds=-3600)  # Its producer's clock is ahead.
+    assert topic.read_amounts() == [1, 2]
+    topic.record_erasure(3, is_reachable=False)
+    shutil.rmtree(topic.directory / "spool")
+    if is_mirrored:
+        topic.recreate_log(5)
+        topic.send_payments((3, 1), (2, 2), age_seconds=-3600)
+    topic.send_payments((3, 3))
+    assert topic.read_amounts() == [2, 3]
+
+
+def test_erasure_during_an_outage_covers_the_backlog_of_the_producers(topic):
+    topic.send_payments((2, 1), age_seconds=60)
+    assert topic.read_amounts() == [1]
+    topic.record_erasure(3, is_reachable=False)
+    for amount in (2, 3, 4):
+        topic.send_payments((3, 9), (2, amount), age_seconds=30)
+        amounts = topic.read_amounts()
+    assert amounts == [1, 2, 3, 4]
+
+
+@pytest.mark.xfail(
+    reason="without the last records, a new record looks like an old one that a mirror has stamped",
+    raises=AssertionError,
+    strict=True,
+)
+def test_erasure_of_a_fast_clock_drops_no_record_of_a_recreated_topic(topic):
+    topic.send_payments((3, 1), (2, 2), age_seconds=60)
+    topic.record_erasure(3, clock_error=300)
+    topic.recreate_log()
+    topic.send_payments((3, 3), (2, 4))
+    assert topic.read_amounts() == [3, 4]

@@ -37,7 +37,12 @@ from fedspectra.tables.sources.key_aliases import (
     remove_conflicting_keys,
     update_key_aliases,
 )
-from fedspectra.tables.sources.spool import POSITION_COLUMNS, OffsetRanges, Spool
+from fedspectra.tables.sources.spool import (
+    POSITION_COLUMNS,
+    OffsetRanges,
+    Spool,
+    iter_topic_records,
+)
 from fedspectra.tables.sources.spool_erasure import ErasureFilter, erase_rows, get_topic_end
 from fedspectra.tables.sources.spooled_table import (
     IdReader,
@@ -113,14 +118,19 @@ class KafkaSource:
             return spool.directory
 
     def read_end(self) -> TopicEnd | None:
-        """Return the present end of the topic, or None if the brokers do not answer."""
+        """Return the topic's present end or, if the brokers do not answer, that of its spool."""
+        identity, root = compute_identity(self._selection), self._url.spool_directory
         with self._log_failure(), closing(Consumer(self._properties)) as consumer:
-            log = TopicLog(consumer, self._topic, _TIMEOUT)
-            return log.describe_end(compute_identity(self._selection))
+            return TopicLog(consumer, self._topic, _TIMEOUT).describe_end(identity)
+        for record in iter_topic_records(root) if root else ():
+            if record.identity == identity and (state := record.topic).last_records:
+                offsets = tuple(state.offsets.get(i, 0) for i in range(max(state.offsets) + 1))
+                last_records = tuple(sorted(state.last_records.items()))
+                return TopicEnd(identity, offsets, last_records, is_lower_bound=True)
         return None
 
     def match_erasures(self, spool: Spool, erasures: Sequence[Erasure]) -> None:
-        """Record in the topic's `spool` whose `TopicEnd` applies to it, if the brokers answer."""
+        """Record in `spool` where its log ended at `erasures`, if the brokers answer."""
         with self._log_failure():
             self._match_erasures(spool, erasures)
             spool.commit()
@@ -130,7 +140,7 @@ class KafkaSource:
         try:
             yield
         except (KafkaException, OSError) as error:
-            message = "Cannot check the offsets of %s (%s), so the erasure goes by timestamps"
+            message = "Cannot check the offsets of %s (%s), so timestamps decide for unread records"
             logger.warning(message, self._url, self._redact_error(error))
 
     @contextmanager
@@ -241,7 +251,8 @@ class KafkaSource:
             with closing(Consumer(self._properties)) as consumer:
                 log = TopicLog(consumer, self._topic, _TIMEOUT)
                 if not find_log_difference(log, spool):
-                    matches.update((name, log.has_end(ends[name])) for name in names)
+                    found = log.match_ends({ends[name] for name in names})
+                    matches.update((name, found[ends[name]]) for name in names)
 
     def _load_erasures(self, spool: Spool, latest_time: float = 0.0) -> tuple[Erasure, ...]:
         """Return the erasures as of the records up to the Unix time `latest_time`.

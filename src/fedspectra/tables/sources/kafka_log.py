@@ -13,7 +13,7 @@ from typing import Any, NamedTuple
 import xxhash
 from confluent_kafka import KafkaError, KafkaException, TopicPartition
 
-from fedspectra.tables.erasures import LastRecord, TopicEnd
+from fedspectra.tables.erasures import EndBounds, LastRecord, TopicEnd
 from fedspectra.tables.sources.spool import OffsetRanges, SpoolRecord, TopicState
 
 _POLL_TIMEOUT = 0.01
@@ -72,15 +72,33 @@ class TopicLog:
 
     def describe_end(self, identity: str) -> TopicEnd:
         """Return the present end of the topic, whose spool has `identity`."""
-        # The last offset may be that of a transaction's marker.
-        offsets = {index: max(low, high - 2) for index, (low, high) in self.ranges.items()}
-        records = sorted(self._fetch_records(offsets).items())
-        return TopicEnd(identity, tuple(high for _, high in self.ranges.values()), tuple(records))
+        records: dict[int, LastRecord] = {}
+        for distance in (1, 2):  # The last offset may be that of a transaction's marker.
+            ranges = {index: each for index, each in self.ranges.items() if index not in records}
+            fetched = self._fetch_records({i: max(a, b - distance) for i, (a, b) in ranges.items()})
+            records |= {i: each for i, each in fetched.items() if each.offset < ranges[i][1]}
+        offsets = tuple(high for _, high in self.ranges.values())
+        return TopicEnd(identity, offsets, tuple(sorted(records.items())))
 
-    def has_end(self, end: TopicEnd) -> bool:
-        """Return whether nothing contradicts that `end` was an end of this log."""
-        state = TopicState(dict(enumerate(end.offsets)), dict(end.last_records))
-        return self.find_difference(SpoolRecord(topic=state), lambda _: False) is None
+    def match_ends(self, ends: Collection[TopicEnd]) -> dict[TopicEnd, bool | EndBounds]:
+        """Return whether each of `ends` is exact in this log, or the bounds that are known."""
+        comparisons, searched = {}, list[LastRecord]()
+        for end in ends:
+            state = TopicState(dict(enumerate(end.offsets)), dict(end.last_records))
+            comparisons[end] = comparison = self._compare_offsets(SpoolRecord(topic=state))
+            if comparison.difference or comparison.successors:
+                searched += (record for _, record in end.last_records)
+        positions = self._find_positions(searched, self.ranges)
+        matches: dict[TopicEnd, bool | EndBounds] = {}
+        for end, (difference, successors) in comparisons.items():
+            if difference or any(positions[r] for i, r in end.last_records if i in successors):
+                is_aligned = len(end.offsets) == len(self.ranges)
+                matches[end] = is_aligned and _translate_end(end, positions)
+            elif end.is_lower_bound:
+                matches[end] = EndBounds(dict(enumerate(end.offsets)), {})
+            else:
+                matches[end] = True
+        return matches
 
     def find_difference(self, spool: SpoolRecord, is_spooled: Callable[[Any], bool]) -> str | None:
         """Return how the topic contradicts what `spool` has read, or None if it does not.
@@ -176,6 +194,19 @@ class TopicLog:
                     if not error:
                         records[index] = describe_message(message)
         return records
+
+
+def _translate_end(end: TopicEnd, positions: _Positions) -> EndBounds | bool:
+    """Return where a mirror with the `positions` of its last records has `end`, or else False."""
+    bounds = EndBounds({}, {})
+    for index, record in end.last_records:
+        if any(partition != index for partition, _ in positions[record]):
+            return False  # A partition has the records of several, in any order.
+        if (offsets := [o for _, o in positions[record]]) and record.offset < end.offsets[index]:
+            bounds.lower[index] = offsets[0] + 1
+            if not end.is_lower_bound:
+                bounds.upper[index] = offsets[-1] + end.offsets[index] - record.offset
+    return bounds if bounds.lower else False
 
 
 def describe_message(message: Any) -> LastRecord:

@@ -23,7 +23,7 @@ from fedspectra.system.records import (
     read_record,
     write_record,
 )
-from fedspectra.tables.erasures import LastRecord
+from fedspectra.tables.erasures import EndBounds, LastRecord
 from fedspectra.tables.parts import Part
 from fedspectra.tables.sources.renamed_keys import KeyCounts
 from fedspectra.tables.sources.spool_parts import (
@@ -111,8 +111,8 @@ class TopicState(msgspec.Struct, forbid_unknown_fields=True):
     """The ids of the erasures that were applied with a cutoff that no version has confirmed."""
     part_offsets: dict[str, PartOffsets] = {}
     """By name, for the parts that were read from the topic's present log."""
-    erasure_matches: dict[str, bool] = {}
-    """By the id of an erasure, whether its `TopicEnd` is one of the present log."""
+    erasure_matches: dict[str, bool | EndBounds] = {}
+    """By the id of an erasure, whether its `TopicEnd` is exact in the present log, or bounds."""
     overlap_end: int = 0
     overlapping_partitions: set[int] = set()
     """After a change of the log, these may still repeat spooled records of up to `overlap_end`, in
@@ -266,15 +266,19 @@ def lock_spool_directory(directory: Path) -> Iterator[Spool]:
         yield Spool(directory)
 
 
-def read_latest_record_time(root: Path) -> float:
-    """Return the Unix time of the latest record of any topic's spool below `root`, or 0."""
-    times = [0]
+def iter_topic_records(root: Path) -> Iterator[SpoolRecord]:
+    """Yield the intact record of each topic's spool below `root`, without waiting for its lock."""
     for directory in root.glob("*/"):
         with suppress(DamagedRecordError, OSError):
             record = read_record(directory / _RECORD_NAME, SpoolRecord)
             if record and record.topic.offsets:
-                times += (part.max_cursor for part in record.parts.values())
-    return max(times) / 1000
+                yield record
+
+
+def read_latest_record_time(root: Path) -> float:
+    """Return the Unix time of the latest record of any topic's spool below `root`, or 0."""
+    parts = (part for record in iter_topic_records(root) for part in record.parts.values())
+    return max((part.max_cursor for part in parts), default=0) / 1000
 
 
 @cache

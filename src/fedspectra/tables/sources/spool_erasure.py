@@ -1,17 +1,20 @@
 """Keeps the records of erased customers out of a topic's spool.
 
-An erasure covers the offsets before its `TopicEnd`. In another log, or without one, it covers the
-times up to its cutoff.
+An erasure covers the offsets before its `TopicEnd`. Where the present log has only bounds for that,
+or none, it covers the times up to its cutoff.
 """
 
+import math
 from collections.abc import Sequence
 from pathlib import Path
+from typing import NamedTuple
 
 import numpy as np
 import polars as pl
+from numpy.typing import ArrayLike
 
 from fedspectra.arrays import BoolArray
-from fedspectra.tables.erasures import Erasure, TopicEnd, list_erasure_times
+from fedspectra.tables.erasures import EndBounds, Erasure, TopicEnd, list_erasure_times
 from fedspectra.tables.json_records import group_aliases, merge_columns
 from fedspectra.tables.sources.spool import POSITION_COLUMNS, PartOffsets, Spool, SpoolRecord
 from fedspectra.tables.sources.spooled_table import IdReader
@@ -22,17 +25,44 @@ def get_topic_end(erasure: Erasure, record: SpoolRecord) -> TopicEnd | None:
     return next((each for each in erasure.topic_ends if each.identity == record.identity), None)
 
 
+class _Coverage(NamedTuple):
+    """Which records of its ids an erasure covers in one log. Times are Unix seconds."""
+
+    bounds: EndBounds
+    cutoff: float
+    """For the records between the `bounds`."""
+    later_cutoff: float
+    """For the records after them, where a mirror can repeat earlier ones."""
+
+    def find_records(
+        self, partitions: ArrayLike, offsets: ArrayLike, times: ArrayLike
+    ) -> BoolArray:
+        """Return whether it covers each record. `times` are in milliseconds."""
+        indices = np.asarray(partitions).tolist()
+        lower = np.array([self.bounds.lower.get(index, 0) for index in indices])
+        upper = np.array([self.bounds.upper.get(index, math.inf) for index in indices])
+        cutoffs = np.where(np.less(offsets, upper), self.cutoff, self.later_cutoff)
+        is_covered: BoolArray = np.less(offsets, lower) | (np.divide(times, 1000) <= cutoffs)
+        return is_covered
+
+
+def _get_coverage(erasure: Erasure, record: SpoolRecord) -> _Coverage | None:
+    """Return what `erasure` covers in the log of the spool `record`, if any offset is known."""
+    match = record.topic.erasure_matches.get(erasure.erasure_id)
+    if not match or not (end := get_topic_end(erasure, record)):
+        return None
+    if match is True:
+        return _Coverage(EndBounds(dict(enumerate(end.offsets)), {}), -math.inf, -math.inf)
+    end_time = max(last.time for _, last in end.last_records) / 1000
+    return _Coverage(match, erasure.cutoff, min(erasure.cutoff, end_time))
+
+
 class ErasureFilter:
     """Finds the rows that `erasures` cover, in the spool that has `record`."""
 
     def __init__(self, erasures: Sequence[Erasure], record: SpoolRecord, reader: IdReader) -> None:
         self._erasures, self._reader, self._aliases = erasures, reader, record.topic.key_aliases
-        self._end_offsets = {
-            each: end.offsets
-            for each in erasures
-            if (end := get_topic_end(each, record))
-            if record.topic.erasure_matches.get(each.erasure_id)
-        }
+        self._coverages = {each: _get_coverage(each, record) for each in erasures}
 
     def select_erasures(self, min_time: float, offsets: PartOffsets | None) -> list[Erasure]:
         """Return those that can cover a row with `offsets`, from `min_time` in milliseconds on.
@@ -40,9 +70,10 @@ class ErasureFilter:
         Rows without `offsets` are not from the present log.
         """
         ranges, selected = offsets.unpack_ranges() if offsets else {}, []
+        starts = [start for start, _ in ranges.values()]
         for each in self._erasures:
-            if offsets and (ends := self._end_offsets.get(each)):
-                if any(i < len(ends) and start < ends[i] for i, (start, _) in ranges.items()):
+            if offsets and (coverage := self._coverages[each]):
+                if coverage.find_records([*ranges], starts, min_time).any():
                     selected.append(each)
             elif min_time / 1000 <= each.cutoff:
                 selected.append(each)
@@ -63,11 +94,11 @@ class ErasureFilter:
             for each in erasures if len(indices) else ():
                 keys, _ = list_erasure_times([each], is_loose=is_loose)
                 found = indices[np.isin(row_keys[indices], keys)]
-                if offsets and (ends := self._end_offsets.get(each)):
-                    partitions, positions = (
-                        rows[n].to_numpy()[found] for n in POSITION_COLUMNS[:2]
+                if offsets and (coverage := self._coverages[each]):
+                    columns = (*rows[POSITION_COLUMNS[:2]], times)
+                    is_erased[found] |= coverage.find_records(
+                        *(c.to_numpy()[found] for c in columns)
                     )
-                    is_erased[found] |= positions < np.take([*ends, 0], partitions, mode="clip")
                 else:
                     is_erased[found] |= times.to_numpy()[found] / 1000 <= each.cutoff
         return is_erased
