@@ -25,7 +25,6 @@
 - **Rejected.** Storing the loose key of each row of the labels table: every bank with text ids would pay for that.
 - **Cost.** Such a bank reads the ids of those files a second time, also after each start, until its last marked example has expired.
   If `7` was deleted under 0.2, a later `007` takes its examples: that release had not recorded which of the two it had read.
-- **Open,** an expected failure. Nothing is marked if `state/graphs` is deleted before the upgrade, since only it has the earlier option.
-  The examples of a loose `ac-1` then equal those of an exact `AC1`, which is another account and must not take the correction.
+- **Without `state/graphs`,** nothing was marked. That has [its own entry](deleted-graphs-hid-loose-examples.md).
 - **Test.** The `release_0_2` tests of `tests/client/test_id_matching.py`, and `tests/upgrade/test_loose_ids.py` on the release itself. They replace the
   expected failure, which removed the aliases only after the change, and so had a state that no release writes.

@@ -229,9 +229,14 @@ def test_loose_examples_of_release_0_2_are_corrected_by_a_part_that_is_ambiguous
     assert np.count_nonzero(bank.load_examples().log.entries["label"]) == FRAUD_COUNT - 6
 
 
-def test_erase_reaches_the_loose_examples_of_release_0_2_before_the_first_ingest(bank, monkeypatch):
+@pytest.mark.parametrize("has_graph_store", [True, False])
+def test_erase_reaches_the_loose_examples_of_release_0_2_before_the_first_ingest(
+    bank, monkeypatch, has_graph_store
+):
     exact_config = bank.config_path.read_text()
     store_loose_state_of_release_0_2(bank, monkeypatch)
+    if not has_graph_store:
+        shutil.rmtree(bank.directory / "state/graphs")
     bank.config_path.write_text(exact_config)
     keys = bank.compute_keys(range(3, 9), is_loose=True)
     assert bank.load_examples().find_stored_keys(keys).all()
@@ -243,16 +248,15 @@ def test_erase_reaches_the_loose_examples_of_release_0_2_before_the_first_ingest
     assert not bank.load_examples().find_stored_keys(keys).any()
 
 
-@pytest.mark.xfail(
-    reason="exact_matching_orphans_examples: only the graph store of 0.2 recorded id_matching",
-    raises=AssertionError,
-    strict=True,
-)
-def test_loose_examples_of_release_0_2_are_corrected_without_its_graph_store(tmp_path, monkeypatch):
-    bank = Bank(tmp_path, is_qualified=False)
+@pytest.mark.parametrize("is_upgraded_first", [False, True])
+def test_loose_examples_of_release_0_2_are_corrected_without_its_graph_store(
+    bank, monkeypatch, is_upgraded_first
+):
     exact_config = bank.config_path.read_text()
     store_loose_state_of_release_0_2(bank, monkeypatch)
-    shutil.rmtree(tmp_path / "state/graphs")
+    shutil.rmtree(bank.directory / "state/graphs")
+    if is_upgraded_first:
+        bank.ingest_files()
     bank.config_path.write_text(exact_config)
     bank.write_labels("1", range(6), 0)
     bank.ingest_files()
@@ -260,3 +264,27 @@ def test_loose_examples_of_release_0_2_are_corrected_without_its_graph_store(tmp
     entries = bank.load_examples().log.entries
     corrected_keys = bank.compute_keys(range(6), is_loose=True)
     assert not entries["label"][np.isin(entries["key"], corrected_keys)].any()
+    assert np.count_nonzero(entries["label"]) == FRAUD_COUNT - 6
+
+
+def test_exact_examples_of_release_0_2_ignore_other_spellings_without_its_graph_store(tmp_path):
+    bank = Bank(tmp_path, is_qualified=False)
+    ids = [f"AC{number:04}" for number in range(500, 520)]
+    features = dict.fromkeys(MODEL.feature_names, 0.0)
+    bank.write_part("accounts/1", account_id=ids, **features)
+    bank.write_part("labels/1", account_id=ids, label=1, labelled_at=get_time(20))
+    bank.ingest_files()
+    assert (
+        bank.load_examples()
+        .find_stored_keys(bank.compute_keys(range(500, 520), is_loose=True))
+        .all()
+    )
+    store = open_example_store(tmp_path / "state")
+    store.update_examples(lambda stored: replace(stored, origin=None))
+    shutil.rmtree(tmp_path / "state/graphs")
+    (tmp_path / "accounts/1.parquet").unlink()
+    bank.write_accounts([*range(ACCOUNT_COUNT), *range(500, 520)])
+    bank.write_labels("1", range(500, 520), 0)
+    bank.ingest_files()
+
+    assert bank.load_examples().origin.loose_at is None

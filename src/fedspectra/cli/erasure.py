@@ -43,7 +43,7 @@ def erase_accounts(
         with suppress(FedspectraError, OSError):  # `apply_erasures` reports a failing store.
             snapshot = open_latest_snapshot(directory)
             delivered_at = max(snapshot.delivery_times.values(), default=0.0) if snapshot else 0.0
-            LooseKeyResolver(store).mark_keys_as_loose(snapshot)
+            LooseKeyResolver(store).mark_keys_as_loose(snapshot, client_config.source)
         with suppress(FedspectraError, OSError):
             store.apply_erasures()  # A store of release 0.4 records those that it has seen.
             stored = store.load_examples() or stored

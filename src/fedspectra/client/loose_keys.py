@@ -24,6 +24,8 @@ from fedspectra.tables import BankSource, Part, list_parts
 from fedspectra.tables.chunks import iter_chunks
 from fedspectra.tables.table import Table
 
+_MIN_LOOSE_KEY_COUNT = 10
+
 
 class LooseKeyResolver:
     """Adds the aliases that `store` lacks. It reads each file once, and only while keys need it."""
@@ -33,9 +35,12 @@ class LooseKeyResolver:
         self._read_parts: set[Part] = set()
         self._is_complete = False
 
-    def mark_keys_as_loose(self, snapshot: Graph | None) -> None:
-        """Mark the stored keys if the latest `snapshot` is a loose one of release 0.2."""
-        if not (snapshot and snapshot.is_outdated and snapshot.has_loose_ids):
+    def mark_keys_as_loose(self, snapshot: Graph | None, source: BankSource) -> None:
+        """Mark the stored keys if release 0.2 has computed them under loose matching.
+
+        The latest `snapshot` has that option. Without one, the ids of `source` show it.
+        """
+        if snapshot and not (snapshot.is_outdated and snapshot.has_loose_ids):
             return
 
         def mark_keys(stored: Examples | None) -> Examples:
@@ -45,7 +50,8 @@ class LooseKeyResolver:
             origin = Origin("", None, 0.0, loose_at=time.time())
             return replace(stored, origin=origin, aliases=np.column_stack([keys, keys]))
 
-        if (examples := self._store.load_examples()) and examples.origin is None:
+        examples = self._store.load_examples()
+        if examples and examples.origin is None and (snapshot or _has_loose_keys(examples, source)):
             self._store.update_examples(mark_keys)
 
     def resolve_keys(self, source: BankSource) -> None:
@@ -57,10 +63,7 @@ class LooseKeyResolver:
         self._is_complete = not len(marked_keys)
         if self._is_complete:
             return
-        parts: list[Part] = []
-        for location in (source.accounts, source.labels or ()):
-            with suppress(InputError):  # The ingest reports it.
-                parts += list_parts(location)
+        parts = _list_id_parts(source)
         found = [
             each[np.isin(each[:, 1], marked_keys)]
             for part in {*parts} - self._read_parts
@@ -74,6 +77,28 @@ class LooseKeyResolver:
         if any(map(len, found)):
             self._store.update_examples(add_aliases)
         self._read_parts = {*parts}
+
+
+def _has_loose_keys(examples: Examples, source: BankSource) -> bool:
+    """Return whether `examples` have several loose keys of respelled ids, and no exact one."""
+    keys, loose_keys = np.unique(list_account_keys(examples)), set[int]()
+    exact_source = msgspec.structs.replace(source, id_matching="exact")
+    for part in _list_id_parts(source):
+        for aliases in _iter_aliases(part, exact_source):
+            has_exact_key, has_loose_key = np.isin(aliases, keys).T
+            if has_exact_key.any():
+                return False
+            loose_keys.update(aliases[has_loose_key, 1].tolist())
+    return len(loose_keys) >= _MIN_LOOSE_KEY_COUNT
+
+
+def _list_id_parts(source: BankSource) -> list[Part]:
+    """Return the parts of the accounts and the labels."""
+    parts: list[Part] = []
+    for location in (source.accounts, source.labels or ()):
+        with suppress(InputError):  # The ingest reports it.
+            parts += list_parts(location)
+    return parts
 
 
 def _iter_aliases(part: Part, source: BankSource) -> Iterator[UInt64Array]:

@@ -207,7 +207,7 @@ class ScoredGraphs:
         stored = self.store.get_latest()
         if stored and not stored.is_outdated and stored.account_count >= MIN_ACCOUNT_COUNT:
             self._publish_snapshot(stored, source, model_version)
-        self._derived_stores.loose_keys.mark_keys_as_loose(stored)
+        self._derived_stores.loose_keys.mark_keys_as_loose(stored, source)
         if (latest := self.store.ingest(source, self._arrivals) or stored) is None:
             raise InputError(f"{source.accounts} and {source.transfers} have no complete file yet.")
         with locate_input_errors(source.accounts):
