@@ -241,17 +241,8 @@ async def crash_after_write(cluster, content, is_commit_logged):
         os.truncate(path, next(each for each in segment.offsets if each > offset))
 
 
-OVERWRITTEN_ENTRY = pytest.mark.xfail(
-    reason="an overwritten entry counts as committed once the commit index passes it",
-    raises=AssertionError,
-    strict=True,
-)
-
-
-@pytest.mark.parametrize(
-    ("is_commit_logged", "has_rejoined"),
-    [(False, False), (True, False), pytest.param(True, True, marks=OVERWRITTEN_ENTRY)],
-)
+@pytest.mark.parametrize("is_commit_logged", [False, True])
+@pytest.mark.parametrize("has_rejoined", [False, True])
 async def test_write_in_the_log_of_a_deposed_leader_does_not_outrank_a_later_one(
     tmp_path, is_commit_logged, has_rejoined
 ):

@@ -1,5 +1,6 @@
 import contextlib
 import itertools
+import os
 from concurrent.futures import ThreadPoolExecutor
 from unittest import mock
 
@@ -7,7 +8,9 @@ import pytest
 
 from fedspectra.coordinator.etcd import wal
 from fedspectra.coordinator.etcd.wal import DamagedLogError, LogPosition, LogReader, LogSummary
+from fedspectra.coordinator.etcd.wal_segment import ENTRY_RECORD, SNAPSHOT_RECORD, Segment
 from tests.support.coordinator.etcd.member_cluster import MemberCluster
+from tests.support.coordinator.etcd.wal_records import append_record
 
 MARKER = b"the last entry"
 
@@ -91,3 +94,27 @@ async def test_reader_follows_appended_entries(tmp_path):
             await cluster.write_key(0, "key", b"x" * 20 * entry_count)
             summary = reader.read_summary()
             assert summary.position.log_index == change.log_index + entry_count
+
+
+@pytest.mark.parametrize(
+    ("record_type", "term_step", "index_step", "is_replaced"),
+    [
+        (ENTRY_RECORD, 1, 1, False),
+        (ENTRY_RECORD, 1, 0, True),
+        (ENTRY_RECORD, 1, -1, True),
+        (SNAPSHOT_RECORD, 0, -1, False),
+        (SNAPSHOT_RECORD, 1, -1, True),
+    ],
+)
+async def test_replaced_entry_proposes_no_value(
+    tmp_path, record_type, term_step, index_step, is_replaced
+):
+    wal_directory, summary = await write_log(tmp_path, 0)
+    [path] = wal_directory.glob("*.wal")
+    os.truncate(path, Segment(path).offsets[-1])
+    term, log_index = summary.position.term + term_step, summary.position.log_index + index_step
+
+    append_record(path, record_type, {2: term, 3 if record_type == ENTRY_RECORD else 1: log_index})
+
+    values = [each.value for each in wal.list_proposed_values(wal_directory, "key").get("key", [])]
+    assert values == ([] if is_replaced else [MARKER])

@@ -100,20 +100,29 @@ def list_head_digests(wal_directory: Path) -> list[str]:
 
 def list_proposed_values(wal_directory: Path, key_prefix: str) -> dict[str, list[ProposedValue]]:
     """Return the values that the log after its last snapshot puts under `key_prefix`, by key and
-    oldest first."""
-    snapshot_index = commit_index = 0
+    oldest first.
+
+    As in etcd's replay, an entry replaces all earlier ones from its index on.
+    """
+    snapshot, commit_index = NO_LOG, 0
     with contextlib.suppress(DamagedLogError):
         if summary := LogReader(wal_directory).read_summary():
             commit_index = summary.commit_index
-    puts: list[tuple[Record, bytes, bytes]] = []
+    puts: list[tuple[LogPosition, bytes, bytes]] = []
     for segment in map(Segment, _list_segments(wal_directory)):
-        indices = (each.fields.get(1, 0) for each in segment.iter_snapshot_records())
-        snapshot_index = max([snapshot_index, *indices])
-        puts += segment.iter_puts(key_prefix.encode())
+        snapshot = max([snapshot, *map(_get_snapshot_position, segment.iter_snapshot_records())])
+        for index, log_index in segment.iter_entry_indices():
+            new_puts = [*segment.iter_puts(index, key_prefix.encode())]
+            if new_puts or (puts and puts[-1][0].log_index >= log_index):  # The CRC is slow.
+                for _, record in segment.iter_records([index]):
+                    while puts and puts[-1][0].log_index >= log_index:
+                        puts.pop()
+                    puts += ((_get_entry_position(record), *each) for each in new_puts)
     values: dict[str, list[ProposedValue]] = {}
-    for record, key, stored in puts:
-        value, (term, log_index) = stored[:-CHECKSUM_BYTES], _get_entry_position(record)
-        if log_index > snapshot_index and stored == append_checksum(key, value):
+    for (term, log_index), key, stored in puts:
+        # A leader's snapshot also replaces the entries of earlier terms beyond its index.
+        is_after_snapshot = log_index > snapshot.log_index and term >= snapshot.term
+        if is_after_snapshot and stored == append_checksum(key, value := stored[:-CHECKSUM_BYTES]):
             proposal = ProposedValue(value, term, log_index <= commit_index)
             values.setdefault(key.decode(), []).append(proposal)
     return values
@@ -161,8 +170,7 @@ def _summarize_log(segment: Segment, earlier_paths: Sequence[Path]) -> LogSummar
         elif record.record_type == ENTRY_RECORD:
             position = position or _get_entry_position(record)
         elif record.record_type == SNAPSHOT_RECORD and position is None:
-            term, log_index = record.fields.get(2, 0), record.fields.get(1, 0)
-            snapshot_position = max(snapshot_position, LogPosition(term, log_index))
+            snapshot_position = max(snapshot_position, _get_snapshot_position(record))
         if position and commit_index:
             break
     if position is None:
@@ -190,3 +198,7 @@ def _find_entry_term(segment: Segment, log_index: int) -> int:
 
 def _get_entry_position(record: Record) -> LogPosition:
     return LogPosition(record.fields.get(2, 0), record.fields.get(3, 0))
+
+
+def _get_snapshot_position(record: Record) -> LogPosition:
+    return LogPosition(record.fields.get(2, 0), record.fields.get(1, 0))

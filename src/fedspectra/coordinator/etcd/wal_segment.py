@@ -5,6 +5,7 @@ A segment is a sequence of frames: an 8-byte little-endian header, a protobuf `R
 """
 
 import bisect
+import contextlib
 import itertools
 import mmap
 import re
@@ -74,25 +75,28 @@ class Segment:
 
     def iter_snapshot_records(self) -> Iterator[Record]:
         """Yield the valid snapshot records. Only their frames are decoded."""
-        start, content = bytes([0x08, SNAPSHOT_RECORD]), self.content
-        indices = (i for i, at in enumerate(self.offsets) if content[at + 8 : at + 10] == start)
-        return (record for _, record in self.iter_records(indices))
+        return (record for _, record in self.iter_records(self._iter_frames(SNAPSHOT_RECORD)))
 
-    def iter_puts(self, key_prefix: bytes) -> Iterator[tuple[Record, bytes, bytes]]:
-        """Yield each valid entry's `PutRequest`s (1: key, 2: value) whose key has `key_prefix`.
+    def iter_entry_indices(self) -> Iterator[tuple[int, int]]:
+        """Yield the frame index and the log index of each entry, without checking its CRC."""
+        for index in self._iter_frames(ENTRY_RECORD):
+            with contextlib.suppress(IndexError, ValueError):
+                _, data = _decode_frame(self.content, self.offsets[index])
+                yield index, _decode_message(data)[0].get(3, 0)
 
-        Each result has the entry, the key and the stored value. Keys must be below 128 bytes.
+    def iter_puts(self, index: int, key_prefix: bytes) -> Iterator[tuple[bytes, bytes]]:
+        """Yield the `PutRequest`s (1: key, 2: value) with `key_prefix` in the frame `index`.
+
+        This does not check its CRC. Keys must be below 128 bytes.
         """
         pattern = re.compile(rb"\x0a([\x00-\x7f])" + re.escape(key_prefix))
-        for index, matches in itertools.groupby(
-            pattern.finditer(self.content), lambda each: bisect.bisect(self.offsets, each.end()) - 1
-        ):
-            for (_, record), match in itertools.product(self.iter_records([index]), matches):
-                key_end = match.end(1) + match[1][0]
-                if bytes(self.content[key_end : key_end + 1]) == b"\x12":
+        for match in pattern.finditer(self.content, *self.offsets[index : index + 2]):
+            key_end = match.end(1) + match[1][0]
+            if bytes(self.content[key_end : key_end + 1]) == b"\x12":
+                with contextlib.suppress(IndexError):
                     size, start = _decode_varint(self.content, key_end + 1)
                     key = bytes(self.content[match.end(1) : key_end])
-                    yield record, key, bytes(self.content[start : start + size])
+                    yield key, bytes(self.content[start : start + size])
 
     def iter_records(self, indices: Iterable[int]) -> Iterator[tuple[int, Record]]:
         """Yield each of the frame `indices` that has a valid record, with that record."""
@@ -101,6 +105,10 @@ class Segment:
                 record := _decode_record(self.content, self.offsets, index)
             ):
                 yield index, record
+
+    def _iter_frames(self, record_type: int) -> Iterator[int]:
+        start, content = bytes([0x08, record_type]), self.content
+        return (i for i, at in enumerate(self.offsets[:-1]) if content[at + 8 : at + 10] == start)
 
 
 def _find_frame_offsets(content: memoryview) -> list[int]:
@@ -122,19 +130,19 @@ def _decode_record(content: memoryview, offsets: Sequence[int], index: int) -> R
     `offsets` is the result of `_find_frame_offsets(content)`. `index` must be at least 1, because
     a record's CRC continues that of the previous record.
     """
-
-    def decode_frame(offset: int) -> tuple[dict[int, int], memoryview]:
-        size = _FRAME_HEADER.unpack_from(content, offset)[0] & _SIZE_MASK
-        return _decode_message(content[offset + 8 : offset + 8 + size])
-
     try:
-        previous_fields, _ = decode_frame(offsets[index - 1])
-        fields, data = decode_frame(offsets[index])
+        previous_fields, _ = _decode_frame(content, offsets[index - 1])
+        fields, data = _decode_frame(content, offsets[index])
         if _update_crc32c(previous_fields.get(2, 0), data) != fields.get(2, 0):
             return None
         return Record(fields.get(1, 0), _decode_message(data)[0])
     except (IndexError, ValueError):
         return None
+
+
+def _decode_frame(content: memoryview, offset: int) -> tuple[dict[int, int], memoryview]:
+    size = _FRAME_HEADER.unpack_from(content, offset)[0] & _SIZE_MASK
+    return _decode_message(content[offset + 8 : offset + 8 + size])
 
 
 def _decode_message(message: memoryview) -> tuple[dict[int, int], memoryview]:
