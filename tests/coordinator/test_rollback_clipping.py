@@ -9,20 +9,7 @@ from tests.support.coordinator.restore.steps import open_operator
 DIVERGED = create_update(1e4)
 
 
-@pytest.mark.parametrize(
-    "has_later_update",
-    [
-        True,
-        pytest.param(
-            False,
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=AssertionError,
-                reason="without a later update, only the diverged norms bound the earlier ones",
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("has_later_update", [True, False])
 async def test_diverged_update_is_clipped_after_a_rollback(tmp_path, has_later_update):
     async with (
         run_cluster(tmp_path, {"a": 1, "b": 1}, quorum_percent=100) as cluster,
@@ -42,5 +29,9 @@ async def test_diverged_update_is_clipped_after_a_rollback(tmp_path, has_later_u
         )
 
         entry = (await cluster.wait_for_manifest(4)).contributors[0]
+        read_model = cluster.replicas[0].chain.read_model
+        assert (await read_model(4) != await read_model(1)) == has_later_update
         await verify_replica(cluster.addresses[0].url, cluster.get_kit_directory("operator"))
-    assert entry.clip_factor * entry.update_norm == pytest.approx(3 * healthy_norm)
+    assert entry.clip_factor * entry.update_norm == pytest.approx(
+        3 * healthy_norm * has_later_update
+    )

@@ -176,14 +176,15 @@ class RoundWeigher:
         self, contributions: Sequence[Contribution], rollback_version: int
     ) -> list[float]:
         """The parent's norms may be of a model that a rollback has abandoned, so the updates on
-        later bases also bound those on earlier ones."""
+        later bases also bound those on earlier ones. Without any, that bound is 0."""
         assert self._detector
         norms = (each.update_norm for each in self._detector.parent.banks.values() or contributions)
         bound = compute_clip_bound(norms, multiple := self._settings.clip_multiple)
         norms = (
             each.update_norm for each in contributions if each.base_version >= rollback_version
         )
-        abandoned_bound = min(bound, compute_clip_bound(norms, multiple))
+        later_bound = compute_clip_bound(norms, multiple)
+        abandoned_bound = min(bound, later_bound) if later_bound < math.inf else 0.0
         bounds = (
             abandoned_bound if i.base_version < rollback_version else bound for i in contributions
         )

@@ -62,7 +62,7 @@ class WeightModel:
             results = self._detector.assess_round(manifest)
         rollback_version = manifest.get("lineage", {}).get("rollback_version", 0)
         later = [e["update_norm"] for e in entries if e["base_version"] >= rollback_version]
-        later_median = compute_median([norm for norm in later if norm] or [math.inf])
+        later_median = compute_median([norm for norm in later if norm] or [0.0])
         max_age = math.inf if has_earlier_rules(manifest) else 17
         masses = []
         for entry, size, result in zip(entries, sizes, results, strict=True):
