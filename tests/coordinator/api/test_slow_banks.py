@@ -236,3 +236,36 @@ async def test_abandoned_upload_leaves_the_queue_of_a_sealed_round(tmp_path, mon
         with contextlib.suppress(asyncio.CancelledError):
             await upload
         await wait_until(lambda: not replica.acceptor._queue)
+
+
+def count_downloads(durations, round_count):
+    """Return how many latest models each bank completes, if one takes its `durations` in rounds.
+
+    An aborted download restarts at once, and a completed one in a later round.
+    """
+    tracker, counts = replies.ReplyTracker(lambda _: None), [0] * len(durations)
+    downloads, generator = {}, np.random.default_rng(0)
+    for round_number in range(round_count):
+        model = b"%9d" % round_number
+        for bank, (end, request, response) in [*downloads.items()]:
+            if end <= round_number and not request.is_aborted:
+                response.on_finish()
+                counts[bank] += 1
+                del downloads[bank]
+        for check_index in range(3):
+            for bank, duration in enumerate(durations):
+                is_due = bank not in downloads and not check_index and generator.random() < 0.5
+                if is_due or (bank in downloads and downloads[bank][1].is_aborted):
+                    reply = create_reply(tracker, str(bank), model, model)
+                    downloads[bank] = round_number + duration, *reply
+            tracker.abort_replies()
+            assert tracker.byte_count <= 2 * replies.REPLY_BUDGET_BYTES
+    return counts
+
+
+def test_slowest_bank_completes_its_downloads_although_others_exceed_the_budget(monkeypatch):
+    monkeypatch.setattr(replies, "LARGE_REPLY_BYTES", 1)
+    monkeypatch.setattr(replies, "REPLY_BUDGET_BYTES", 4 * 9)  # As for a model of 64 MiB.
+    slowest_count, *counts = count_downloads([40, *range(1, 13), *range(1, 13)], 1000)
+    assert slowest_count >= 10
+    assert min(counts) >= 40

@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
@@ -14,8 +14,8 @@ from fedspectra.protocol.limits import MAX_CONCURRENT_REQUESTS
 from fedspectra.protocol.wire import RejectedError
 
 REPLY_BUDGET_BYTES = 256 << 20
-"""The oldest content up to this size may be read at any speed. Beyond twice this size, which only
-latest models reach, the readers of the oldest content lose their connections."""
+"""No new reply displaces the oldest content up to this size. Beyond twice this size, which only
+latest models reach, the readers that have had the fewest aborts lose their connections."""
 _OVERFLOW_BYTES = REPLY_BUDGET_BYTES // 2
 """For later content. If this is full too, a new reply displaces content that has expired."""
 _OVERFLOW_PERIOD = 10.0
@@ -47,6 +47,8 @@ class ReplyTracker:
         """By the key digest of their reader."""
         self._exclusion_ends: dict[str, float] = {}
         """By key digest, in monotonic time."""
+        self._abort_counts: Counter[str] = Counter()
+        """By key digest, since the party's last large reply that was not aborted."""
 
     def start_reply(self, request: Request, response: Response, latest_model: bytes) -> None:
         """Count `response` until it is sent, or raise if that would exceed a limit."""
@@ -81,12 +83,20 @@ class ReplyTracker:
             self.abort_replies()
 
     def abort_replies(self) -> None:
-        totals = accumulate(len(part.content) for part in reversed(self._parts))
-        kept_count = sum(total <= 2 * REPLY_BUDGET_BYTES for total in totals)
-        excess_parts = set(self._parts[: -max(kept_count, 1)])
+        abort_counts = Counter[_SharedPart]()
         for request, parts in self._list_replies():
-            if not (excess_parts.isdisjoint(parts) and self._has_access(request)):
+            if not self._has_access(request):
                 self._abort_reply(request)
+            elif count := self._abort_counts[request.identity.key_digest]:
+                abort_counts |= Counter(dict.fromkeys(parts, count))
+        # By age alone, the slowest reader would be aborted in every attempt.
+        for part in sorted(self._parts[:-1], key=abort_counts.__getitem__):
+            if self.byte_count > 2 * REPLY_BUDGET_BYTES:
+                for reader in self._list_readers(part):
+                    self._abort_reply(reader)
+
+    def _list_readers(self, part: _SharedPart) -> list[Request]:
+        return [request for request, parts in self._list_replies() if part in parts]
 
     def _free_overflow(self, request: Request, kept_parts: set[_SharedPart]) -> bool:
         """Return whether `request` may use the overflow, after displacing its slow readers."""
@@ -97,7 +107,7 @@ class ReplyTracker:
         for offset, part in [*zip(offsets, self._parts, strict=False)]:
             is_expired = offset >= REPLY_BUDGET_BYTES and part.expires_at <= now
             if self.byte_count >= max_bytes and is_expired and part not in kept_parts:
-                for reader in (each for each, parts in self._list_replies() if part in parts):
+                for reader in self._list_readers(part):
                     self._exclusion_ends[reader.identity.key_digest] = now + _EXCLUSION_PERIOD
                     self._abort_reply(reader)
         return self.byte_count < max_bytes
@@ -106,8 +116,10 @@ class ReplyTracker:
         return [item for replies in self._replies.values() for item in replies.items()]
 
     def _abort_reply(self, request: Request) -> None:
+        count = self._abort_counts[request.identity.key_digest]
         request.abort_connection()
         self._finish_reply(request)
+        self._abort_counts[request.identity.key_digest] = count + 1
 
     def _has_access(self, request: Request) -> bool:
         try:
@@ -125,6 +137,7 @@ class ReplyTracker:
 
     def _finish_reply(self, request: Request) -> None:
         for part in self._replies[request.identity.key_digest].pop(request, ()):
+            del self._abort_counts[request.identity.key_digest]
             part.reader_count -= 1
             if not part.reader_count:
                 self.byte_count -= len(part.content)
