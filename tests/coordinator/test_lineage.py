@@ -3,8 +3,10 @@
 from msgspec import UNSET
 from msgspec.structs import astuple, replace
 
+from fedspectra.client.downloads import VersionClient
 from fedspectra.coordinator.storage.lineages import read_lineage
 from fedspectra.protocol.lineage import Lineage
+from fedspectra.transport import Transport
 from tests.support.coordinator.model_changes import MODEL, SMALLER, WIDER, run_consortium
 from tests.support.coordinator.restore.steps import back_up, restore_cluster, stop_cluster
 
@@ -93,3 +95,13 @@ def test_bounded_ranges_cover_the_numbers_of_every_restore():
         lineage = lineage.add_restore(version - 5, version)
 
     assert lineage.skipped_ranges == ((6, 130), *((end - 4, end) for end in range(140, 210, 10)))
+
+
+async def test_bank_reads_a_header_by_its_version(tmp_path):
+    async with run_consortium(tmp_path) as consortium:
+        await consortium.run_round(0)
+        cluster = consortium.cluster
+        async with Transport(cluster.get_kit_directory("a")) as transport:
+            client, chain = VersionClient(transport), cluster.replicas[0].chain
+            assert await client.fetch_version_header(0, None) == await chain.read_header(0)
+            assert await client.fetch_version_header(2, None) is None

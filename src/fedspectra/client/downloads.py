@@ -1,6 +1,7 @@
 """Downloading versions, and checking them against the chain that the bank has seen."""
 
 import asyncio
+import base64
 import time
 from dataclasses import dataclass
 from pathlib import Path
@@ -18,6 +19,7 @@ from fedspectra.protocol.wire import (
     DUPLICATE_HEADER,
     KNOWN_VERSION_HEADER,
     MODEL_LENGTH_HEADER,
+    SIGNATURE_HEADER,
     RejectedError,
     SignedHeader,
     VersionHeader,
@@ -138,14 +140,25 @@ class VersionClient:
 
     async def fetch_header(self, digest: Digest, timeout: float | None) -> VersionHeader | None:
         """Return the header with `digest`, or None if the replicas have lost it."""
-        try:
-            content = (await self.request("GET", f"/v1/blobs/{digest}", timeout=timeout)).body
-        except RejectedError as error:
-            if error.code != "not_found":
-                raise
+        if (response := await self._fetch_if_present(f"/v1/blobs/{digest}", timeout)) is None:
             return None
-        _check_digest(content, digest, "an earlier version's header")
-        return decode_reply(content, VersionHeader)
+        _check_digest(response.body, digest, "an earlier version's header")
+        return decode_reply(response.body, VersionHeader)
+
+    async def fetch_version_header(
+        self, version: int, timeout: float | None
+    ) -> VersionHeader | None:
+        """Return the header of `version`, or None if the replicas do not have it."""
+        path = f"/v1/versions/{version}/header"
+        if (response := await self._fetch_if_present(path, timeout)) is None:
+            return None
+        signature = base64.b64decode(response.headers.get(SIGNATURE_HEADER, ""))
+        header = self._verify_header(
+            SignedHeader(header=response.body.decode(), signature=signature)
+        ).header
+        if header.version != version:
+            raise VerificationError(f"requested version {version}, received {header.version}")
+        return header
 
     async def download_after_round(self, round_number: int) -> Download:
         """Wait until `round_number` has committed, and return the latest version."""
@@ -179,15 +192,25 @@ class VersionClient:
         proof = msgspec.json.encode(known.signed_header)
         await self._transport.request("POST", "/v1/proofs", proof, timeout)
 
+    async def _fetch_if_present(self, path: str, timeout: float | None) -> Response | None:
+        try:
+            return await self.request("GET", path, timeout=timeout)
+        except RejectedError as error:
+            if error.code != "not_found":
+                raise
+            return None
+
+    def _verify_header(self, signed: SignedHeader) -> KnownVersion:
+        configuration = self._transport.configuration
+        if not configuration.is_header_signed(signed.header.encode(), signed.signature):
+            raise VerificationError("the version header's signature is invalid")
+        return KnownVersion.from_signed_header(signed)
+
     async def _verify_download(self, response: Response, timeout: float | None) -> Download:
         model_length = int(response.headers[MODEL_LENGTH_HEADER])
         model = response.body[:model_length]
         notice = decode_reply(response.body[model_length:], VersionNotice)
-        signed = notice.signed_header
-        configuration = self._transport.configuration
-        if not configuration.is_header_signed(signed.header.encode(), signed.signature):
-            raise VerificationError("the version header's signature is invalid")
-        known = KnownVersion.from_signed_header(signed)
+        known = self._verify_header(notice.signed_header)
         header = known.header
         _check_digest(model, header.model_digest, f"the model of version {header.version}")
         model_version = ModelVersion(

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from fedspectra.client.downloads import VersionClient
 from fedspectra.client.model_cache import load_model_version
-from fedspectra.protocol.lineage import Lineage
+from fedspectra.protocol.lineage import MAX_RANGE_COUNT, Lineage, VersionRanges
 from fedspectra.protocol.wire import VersionHeader
 
 _MIN_ROUND_COUNT = 15
@@ -28,9 +28,33 @@ class LineageTracker:
     def __init__(self, versions: VersionClient, state_directory: Path) -> None:
         self._versions, self._state_directory = versions, state_directory
         self._known: tuple[int, Lineage] | None = None
+        self._restore_ranges: dict[int, VersionRanges] = {}
+        """The `skipped_ranges` of the restores at which a merged range has ended."""
 
     async def get_lineage(self, header: VersionHeader, timeout: float | None) -> Lineage:
-        """Return the lineage of `header`. Each request may take `timeout` seconds."""
+        """Return the lineage of `header`, with one skipped range for each restore.
+
+        Each request may take `timeout` seconds.
+        """
+        lineage = await self._get_bounded_lineage(header, timeout)
+        ranges, later_ranges = lineage.skipped_ranges, list[tuple[int, int]]()
+        while len(ranges) >= MAX_RANGE_COUNT:
+            earlier_ranges = await self._get_restore_ranges(ranges[0][1], timeout)
+            if not earlier_ranges or earlier_ranges[-1][0] == ranges[0][0]:
+                break
+            ranges, later_ranges[:0] = earlier_ranges, ranges[1:]
+        return replace(lineage, skipped_ranges=(*ranges, *later_ranges))
+
+    async def _get_restore_ranges(self, version: int, timeout: float | None) -> VersionRanges:
+        """Return the skipped ranges of the restore `version`, or none if its header is lost."""
+        if version not in self._restore_ranges:
+            if (header := await self._versions.fetch_version_header(version, timeout)) is None:
+                return ()
+            lineage = header.lineage or await self._derive_lineage(header, timeout)
+            self._restore_ranges[version] = lineage.skipped_ranges
+        return self._restore_ranges[version]
+
+    async def _get_bounded_lineage(self, header: VersionHeader, timeout: float | None) -> Lineage:
         if header.lineage:
             return header.lineage
         self._known = self._known or await asyncio.to_thread(self._load_known_lineage)

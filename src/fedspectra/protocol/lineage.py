@@ -7,7 +7,7 @@ from fedspectra.protocol.base import Message
 VersionRanges = tuple[tuple[int, int], ...]
 """Ascending ranges of version numbers, each without its end."""
 
-_MAX_RANGE_COUNT = 8
+MAX_RANGE_COUNT = 8
 """A header must stay below 4,096 bytes."""
 
 
@@ -44,11 +44,12 @@ class Lineage(Message, frozen=True, kw_only=True):
     def add_restore(self, parent_version: int, version: int) -> "Lineage":
         """Return the lineage of `version`, which restores this one's `parent_version`.
 
-        Beyond `_MAX_RANGE_COUNT` ranges, the two oldest are merged.
+        Beyond `MAX_RANGE_COUNT` ranges, the two oldest are merged. The lineage of the version at
+        the end of a merged range still tells them apart.
         """
         if version == parent_version + 1:
             return self
         ranges = (*self.skipped_ranges, (parent_version + 1, version))
-        if len(ranges) > _MAX_RANGE_COUNT:
+        if len(ranges) > MAX_RANGE_COUNT:
             ranges = ((ranges[0][0], ranges[1][1]), *ranges[2:])
         return replace(self, skipped_ranges=ranges)

@@ -36,7 +36,7 @@ class ModelVersion:
     published_auprcs: tuple[float, ...] = ()
     """The validation AUPRCs in the headers of the averaged versions."""
     held_ranges: VersionRanges = ()
-    """In the gate's copies, the latest versions that it has left out for a hold or a rollback."""
+    """In the gate's copies, the earlier versions that it has held back or never seen."""
 
     @property
     def adaptation_training(self) -> TrainingSpec:

@@ -2,6 +2,7 @@
 
 from contextlib import nullcontext, suppress
 from functools import partial
+from itertools import pairwise
 
 import numpy as np
 import pytest
@@ -14,6 +15,7 @@ from fedspectra.client.prediction import score_accounts
 from fedspectra.client.scoring import gate
 from fedspectra.client.scoring.gate import VersionGate
 from fedspectra.client.scoring.gate_files import SelectionError
+from fedspectra.client.scoring.held_ranges import MAX_HELD_RANGE_COUNT, add_held_range
 from fedspectra.client.serving.channels import Channels
 from fedspectra.client.serving.loading import StateLoader
 from fedspectra.client.serving.metrics import SharedMetrics
@@ -296,20 +298,7 @@ def test_restore_of_a_held_back_version_leaves_the_lost_one_scoring(
     assert processes.list_scoring_versions() == [chain.latest_version] * 3
 
 
-UNRECORDED_HOLD = pytest.mark.xfail(
-    reason="only a process that holds a version back and accepts a later one stores the hold",
-    raises=AssertionError,
-    strict=True,
-)
-
-
-@pytest.mark.parametrize(
-    "client_state",
-    [
-        "online",
-        *(pytest.param(each, marks=UNRECORDED_HOLD) for each in ("offline", "pinned", "restarted")),
-    ],
-)
+@pytest.mark.parametrize("client_state", ["online", "offline", "pinned", "restarted"])
 def test_restore_of_a_faulty_version_is_tested_although_no_rollback_followed_the_fault(
     start_processes, client_state
 ):
@@ -335,15 +324,60 @@ def test_restore_of_a_faulty_version_is_tested_although_no_rollback_followed_the
     assert processes.list_scoring_versions() == [lost_version] * 3
 
 
-MERGED_RANGES = pytest.mark.xfail(
-    reason="the two oldest skipped ranges are merged, with the remaining versions between them",
-    raises=AssertionError,
-    strict=True,
-)
+@pytest.mark.parametrize("case", ["online", "pinned", "missed_restore", "recovered"])
+def test_restore_of_a_missed_version_is_not_compared_with_the_lost_ones(
+    start_processes, history, case
+):
+    chain, processes = history.chain, start_processes(history)
+    processes.run_client()
+    source_version = publish_versions(history, "faulty_round" if case == "recovered" else "round")
+    history.is_training_faulty = False
+    lost_version = publish_versions(history, "round")
+    assert processes.list_scoring_versions() == [lost_version] * 3
+    if case == "pinned":
+        VersionGate(processes.directory).pin_version(processes.fetch_version())
+
+    chain.restore_version(source_version)
+    expected = chain.latest_version
+    if case == "missed_restore":
+        publish_versions(history, "faulty_round")
+    elif case == "recovered":
+        history.faulty_versions.add(chain.latest_version)
+        assert processes.list_scoring_versions() == [lost_version] * 3
+        expected = publish_versions(history, "round")
+    elif case == "pinned":
+        assert processes.list_scoring_versions() == [lost_version] * 3
+        VersionGate(processes.directory).unpin_version()
+        assert processes.read_server_status().model_version == expected
+
+    assert processes.list_scoring_versions() == [expected] * 3
+
+
+def test_held_ranges_keep_every_missed_version_near_a_passed_one():
+    ranges, passed_versions = (), range(0, 20_000, 2)
+    for previous, version in pairwise(passed_versions):
+        ranges = add_held_range(ranges, previous + 1, version)
+
+    assert len(ranges) == MAX_HELD_RANGE_COUNT
+    assert all(first - 1 in passed_versions for first, _ in ranges)
+    assert [first - 1 for first, _ in ranges] == [0, *(end for _, end in ranges[:-1])]
+    assert all(end - first <= max((version - first) / 4, 1) for first, end in ranges)
+
+
+@pytest.mark.parametrize("restore_count", [8, 9, 30])
+def test_bank_knows_the_range_of_every_restore(start_processes, history, restore_count):
+    chain, processes, expected = history.chain, start_processes(history), []
+    processes.run_client()
+    for _ in range(restore_count):
+        chain.restore_version(source_version := publish_versions(history, "round"))
+        expected.append((source_version + 1, chain.latest_version))
+
+    assert processes.run_client().model_version.skipped_ranges == tuple(expected)
+    assert processes.fetch_version().skipped_ranges == tuple(expected)
 
 
 @pytest.mark.parametrize("is_offline", [False, True])
-@pytest.mark.parametrize("restore_count", [8, pytest.param(9, marks=MERGED_RANGES)])
+@pytest.mark.parametrize("restore_count", [8, 9, 17])
 def test_many_restores_pass_no_faulty_version_if_the_accepted_one_remains(
     start_processes, restore_count, is_offline
 ):
@@ -389,5 +423,20 @@ def test_server_refuses_a_dropped_version_if_the_restored_one_cannot_be_stored(
     else:
         with limit_file_size(FULL_DISK_FILE_SIZE):
             processes.run_client()
+
+    assert not processes.read_server_status().can_score
+
+
+def test_server_refuses_a_dropped_version_if_a_tested_restore_cannot_be_stored(
+    start_processes, history
+):
+    processes = start_processes(history)
+    processes.run_client()
+    assert publish_versions(history, "round", "round") == 10
+    assert processes.list_scoring_versions() == [10] * 3
+    history.chain.restore_version(9)
+
+    with limit_file_size(FULL_DISK_FILE_SIZE):
+        assert processes.run_client().model_version.version == history.chain.latest_version
 
     assert not processes.read_server_status().can_score

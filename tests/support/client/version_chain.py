@@ -94,6 +94,9 @@ class VersionChain:
         self.header_request_count += 1
         return self.downloads[int(digest)].known.header
 
+    async def fetch_version_header(self, version, timeout):
+        return await self.fetch_header(version, timeout)
+
     async def fetch_policy(self, header, timeout):
         return self.downloads[header.version].model_version.policy
 

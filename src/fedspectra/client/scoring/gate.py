@@ -2,7 +2,8 @@
 
 `select_version` records what has passed, and `load_selection` derives the result from the records:
 the pin, the accepted version and the latest rollback. A restore is a rollback for a bank that has
-selected one of the versions that it has lost or discarded, unless it restores a held-back version.
+selected one of the versions that it has lost or discarded. If the bank has left out the restored
+version, that must first pass against an earlier one.
 """
 
 import logging
@@ -24,6 +25,7 @@ from fedspectra.client.scoring.gate_files import (
     Revision,
     SelectionError,
 )
+from fedspectra.client.scoring.held_ranges import add_held_range
 from fedspectra.client.standby.directives import record_pin
 from fedspectra.graph.version import Graph
 from fedspectra.kernels.threads import use_background_pool
@@ -39,7 +41,6 @@ _MIN_VALIDATION_FACTOR = 0.6
 _FIRST_REFERENCE_VERSION = 15
 """The alerts of earlier versions halve and double in healthy training. That also applies to a new
 network for as many rounds."""
-_MAX_HELD_RANGE_COUNT = 64
 
 
 class Selection(NamedTuple):
@@ -82,8 +83,8 @@ class VersionGate:
         self._state_directory, self._fetch_version = state_directory, fetch_version
         self._files, self._epochs = GateFiles(state_directory), EpochStore(state_directory)
         self._predecessor_holds: dict[int, str | None] = {}
-        self._held_version = 0
-        """The latest version that this instance has held back."""
+        self._restore_versions: dict[int, ModelVersion | None] = {}
+        """The downloads of `_offer_restore`, until a version passes."""
 
     def select_version(
         self, graph: Graph, examples: Examples | None, latest: ModelVersion
@@ -94,6 +95,8 @@ class VersionGate:
         Raise `SelectionError` if the selected version is missing or cannot score `graph`.
         """
         hold_message, is_pinned = None, self._apply_pin(latest)
+        with use_background_pool(), suppress(TrainingError):
+            self._offer_restore(graph, examples, latest)
         latest = replace(latest, rollback_version=self._find_rollback_version(latest))
         accepted = self._files.load_accepted()
         # A rollback applies behind a pin, so that its end never brings back a withdrawn version.
@@ -238,6 +241,27 @@ class VersionGate:
                     self._epochs.get_epoch(graph, examples, missed)
                     self.accept_version(missed)
 
+    def _offer_restore(self, graph: Graph, examples: Examples | None, latest: ModelVersion) -> None:
+        """Accept the restore of a version that the bank has left out, or else `latest`, if it
+        passes against an ancestor. The lost versions are no measure: they may leak the labels."""
+        accepted, known = self._files.load_accepted(), self._restore_versions
+        self._restore_versions = {}
+        if accepted is None or (version := _find_reference_version(latest, accepted)) is None:
+            return
+        numbers = version, latest.find_skipping_restore(accepted.version)
+        reference, restored = (known.get(i) or self._get_version(i, latest) for i in numbers)
+        self._restore_versions = dict(zip(numbers, (reference, restored), strict=True))
+        if reference is None or _find_problem(reference, graph):
+            return
+        for candidate in {each.version: each for each in (restored, latest) if each}.values():
+            if not (
+                _find_problem(candidate, graph)
+                or _is_network_untrained(candidate, reference)
+                or self._judge_version(graph, examples, candidate, reference).objection
+            ):
+                self.accept_version(candidate)
+                return
+
     def _offer_version(
         self, graph: Graph, examples: Examples | None, candidate: ModelVersion
     ) -> str | None:
@@ -247,7 +271,6 @@ class VersionGate:
             return None
         if _is_network_untrained(candidate, accepted):
             hold_message = self._offer_predecessor(graph, examples, candidate)
-            self._held_version = candidate.version
             if accepted := self._files.load_accepted():
                 if accepted.version < candidate.rollback_version:  # Neither of the two may score.
                     with self._files.lock_files():
@@ -259,7 +282,6 @@ class VersionGate:
         Selection(candidate).check_graph(graph)
         objection, *are_best = self._judge_version(graph, examples, candidate, accepted)
         if accepted and objection:
-            self._held_version = candidate.version
             return (
                 f"version {candidate.version} is held back, and scores stay at version "
                 f"{accepted.version}: {objection}. Tell the consortium's operator. To use it "
@@ -309,7 +331,9 @@ class VersionGate:
             return Verdict(None, has_lowest_loss=True, has_most_alerts=True)
         references = [
             each
-            if each and each.version >= latest.rollback_version and not _find_problem(each, graph)
+            if each
+            and latest.rollback_version <= each.version <= accepted.version
+            and not _find_problem(each, graph)
             else accepted
             for each in map(self._files.load_version, REFERENCES)
         ]
@@ -337,10 +361,13 @@ class VersionGate:
         """Return the version before which the history of `latest` withdraws all at this bank.
 
         A restore that has skipped neither `saved_version` nor one of the gate's versions lets no
-        version pass untested. Nor does the restore of a version that the gate has held back.
+        version pass untested. Nor does the restore of a version that the gate has left out.
         """
         files, versions = self._files, [saved_version]
-        if not latest.skipped_ranges or _restores_held_version(latest, files.load_accepted()):
+        if (
+            not latest.skipped_ranges
+            or _find_reference_version(latest, files.load_accepted()) is not None
+        ):
             return latest.rollback_version
         with suppress(SelectionError):
             pin = files.read_pin()
@@ -365,11 +392,12 @@ class VersionGate:
             self._find_rollback_version(model_version), self._read_rollback_version()
         )
         if previous := self._files.load_accepted():
-            ranges, first_version = previous.held_ranges, previous.version + 1
-            last_held_version = max(self._held_version, rollback_version - 1)
-            if first_version <= last_held_version < model_version.version:
-                ranges = (*ranges, (first_version, model_version.version))
-            model_version = replace(model_version, held_ranges=ranges[-_MAX_HELD_RANGE_COUNT:])
+            ranges = add_held_range(
+                previous.held_ranges, previous.version + 1, model_version.version
+            )
+            model_version = replace(model_version, held_ranges=ranges)
+            restore_version = model_version.find_skipping_restore(previous.version)
+            rollback_version = max(rollback_version, restore_version)
         self._files.save_version(model_version, (ACCEPTED, *references))
         self._files.write_marker(Marker(model_version.version, rollback_version))
 
@@ -393,13 +421,19 @@ def _find_problem(model_version: ModelVersion, graph: Graph) -> str | None:
     return None
 
 
-def _restores_held_version(latest: ModelVersion, accepted: ModelVersion | None) -> bool:
-    """Return whether a restore has skipped `accepted` and returned into its `held_ranges`."""
-    return accepted is not None and any(
-        first <= accepted.version < end and held_first <= first - 1 < held_end
-        for first, end in latest.skipped_ranges
-        for held_first, held_end in accepted.held_ranges
-    )
+def _find_reference_version(latest: ModelVersion, accepted: ModelVersion | None) -> int | None:
+    """Return the ancestor that tests a restore which has skipped `accepted` and returned into its
+    `held_ranges`, or None if `latest` has no such restore.
+
+    It is the last version up to the restored one that the gate has passed, or passes untested.
+    """
+    for first, end in latest.skipped_ranges:
+        if accepted and first <= accepted.version < end:
+            for held_first, held_end in accepted.held_ranges:
+                if held_first <= (source := first - 1) < held_end:
+                    early_version = min(source, _FIRST_REFERENCE_VERSION)
+                    return max(held_first - 1, latest.rollback_version, early_version)
+    return None
 
 
 def _is_suspect(latest: ModelVersion, lowest_loss: ModelVersion, most_alerts: ModelVersion) -> bool:
