@@ -14,7 +14,6 @@ downloaded again, and an erasure need not delete them.
 import fcntl
 import logging
 import os
-import re
 from collections.abc import Iterable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import replace
@@ -22,7 +21,12 @@ from pathlib import Path
 from typing import NamedTuple
 
 from fedspectra.client.model_cache import load_model_version, save_model_version
-from fedspectra.client.scoring.marker_lock import MarkerLock, read_marker_lock
+from fedspectra.client.scoring.marker_lock import (
+    MarkerLock,
+    list_marker_files,
+    read_marker_lock,
+    write_marker_file,
+)
 from fedspectra.client.standby import directives
 from fedspectra.client.standby.pin_lock import read_announced_pin
 from fedspectra.protocol.errors import StorageError, UnavailableError
@@ -34,7 +38,7 @@ logger = logging.getLogger(__name__)
 
 ACCEPTED, PINNED = "accepted.bin", "pinned.bin"
 REFERENCES = ("lowest-loss.bin", "most-alerts.bin")
-_MARKER_NAME = re.compile(r"selected-(\d+)-(\d+)")
+_MARKER_PREFIX = "selected"
 
 
 class SelectionError(UnavailableError):
@@ -98,7 +102,8 @@ class GateFiles:
         if announced := read_marker_lock(self._directory):
             markers.append(Marker(*announced))
         self._unwritten_marker = max(markers, default=None)
-        return max([*markers, *self._list_markers()], default=None)
+        markers += (Marker(*each) for each in list_marker_files(self._directory, _MARKER_PREFIX))
+        return max(markers, default=None)
 
     def note_rollback(self, version: int) -> None:
         """Make `read_marker` of this instance withdraw all versions before `version`."""
@@ -188,13 +193,8 @@ class GateFiles:
 
     def write_marker(self, marker: Marker) -> None:
         """Replace the marker, or log why that fails. The caller holds the lock."""
-        path = self._get_marker_path(marker)
         try:
-            for earlier in self._list_markers():
-                self._get_marker_path(earlier).rename(path)
-            if not path.exists():
-                path.touch(0o600)
-            sync_directory(self._directory)
+            write_marker_file(self._directory, _MARKER_PREFIX, marker)
             self._marker_lock = self._unwritten_marker = None
         except OSError as error:
             logger.warning("Cannot record that version %d has passed: %s", marker.version, error)
@@ -209,10 +209,3 @@ class GateFiles:
     def _write_pending(self, name: str) -> None:
         save_model_version(self._directory, self.pending[name], name)
         self._cache[name] = read_file_revision(self._directory / name), self.pending.pop(name)
-
-    def _get_marker_path(self, marker: Marker) -> Path:
-        return self._directory / f"selected-{marker.version}-{marker.rollback_version}"
-
-    def _list_markers(self) -> list[Marker]:
-        matches = (_MARKER_NAME.fullmatch(each.name) for each in self._directory.glob("selected-*"))
-        return [Marker(*map(int, each.groups())) for each in matches if each]

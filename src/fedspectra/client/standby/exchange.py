@@ -27,7 +27,7 @@ from fedspectra.client.standby.directives import (
     load_directives,
     update_directives,
 )
-from fedspectra.client.standby.pin_lock import announce_pin
+from fedspectra.client.standby.pin_lock import announce_pin, reset_pin_marker
 from fedspectra.client.standby.snapshots import SnapshotNames
 from fedspectra.pki.keys import derive_secret
 from fedspectra.protocol.bank_records import DIRECTIVES_PATH
@@ -165,6 +165,7 @@ class DirectiveExchange:
         if self._foreign_erasures:
             self._has_new_erasures.set()
         if merged.is_shared:
+            await asyncio.to_thread(reset_pin_marker, directory, merged.pin)
             await self._share_directives(merged, remote)
         if merged.pin != local.pin:
             version = merged.pin.version

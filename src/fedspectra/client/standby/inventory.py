@@ -23,6 +23,7 @@ STATE_ENTRIES: dict[str, Kind] = {
     "graphs": "derived",
     "epochs": "derived",
     "erasures-applied.json": "derived",
+    "pin-*": "derived",
     "arrivals.json": "disposable",
     "clock-steps.json": "disposable",
     "certificate.pem": "disposable",
