@@ -9,6 +9,7 @@ import msgspec
 import pytest
 
 from fedspectra.client.participant import Participant
+from fedspectra.coordinator.lost_versions import LossHandler
 from fedspectra.coordinator.restore import floor, restore_replica
 from fedspectra.coordinator.storage.proofs import read_proofs
 from fedspectra.operator.keys import replace_signing_key
@@ -230,26 +231,33 @@ async def test_update_from_before_a_skip_keeps_its_weight_beside_later_ones(tmp_
         await verify_replica(cluster.addresses[0].url, cluster.get_kit_directory("operator"))
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="only the data directories record the floor of a skip",
-)
-async def test_skip_exceeds_a_lost_skip_whose_clock_was_ahead(tmp_path, monkeypatch):
-    async def skip_to_floor():
-        (replica := cluster.replicas[0]).member.loss_queue.add_unproven_start(1)
+@pytest.mark.parametrize("replica_count", [1, 3])
+async def test_skip_exceeds_a_lost_skip_whose_clock_was_ahead(tmp_path, monkeypatch, replica_count):
+    """Of 3 replicas, the one that has missed the first skip makes the second."""
+
+    async def skip_to_floor(index):
+        async def skip_if_selected(handler, basis):
+            is_selected = handler is cluster.replicas[index].losses
+            await (skip(handler, basis) if is_selected else asyncio.sleep(0.05))
+
+        monkeypatch.setattr(LossHandler, "skip_to_floor", skip_if_selected)
+        (replica := cluster.replicas[index]).member.loss_queue.add_unproven_start(1)
         await replica.metadata.write_barrier()
         await wait_until(lambda: replica.state.version)
+        await replica.checkpoints.wait_for_majority(replica.state.version)
         return replica.state.version
 
-    async with run_cluster(tmp_path, BANKS) as cluster:
+    skip = LossHandler.skip_to_floor
+    async with run_cluster(tmp_path, BANKS, replica_count) as cluster:
         await copy_disks(cluster)
         await start_cluster(cluster)
+        if replica_count > 1:
+            await cluster.stop_replicas(2)
         with monkeypatch.context() as patch:
             patch.setattr(floor, "time", SimpleNamespace(time=lambda: time.time() + 3600))
-            lost_version = await skip_to_floor()
+            lost_version = await skip_to_floor(0)
         await stop_cluster(cluster)
-        roll_back_disks(cluster, [0])
+        roll_back_disks(cluster, range(replica_count))
         await start_cluster(cluster)
-        version = await skip_to_floor()
+        version = await skip_to_floor(replica_count - 1)
     assert version > lost_version

@@ -20,6 +20,8 @@ from fedspectra.coordinator.concurrency import Signal
 from fedspectra.coordinator.config import ReplicaConfig
 from fedspectra.coordinator.etcd.gateway import EtcdError
 from fedspectra.coordinator.etcd.member import EtcdMember
+from fedspectra.coordinator.markers import write_floor_record
+from fedspectra.coordinator.restore.history import parse_audit_version
 from fedspectra.coordinator.revocations import read_notification_cursors, read_operator_state
 from fedspectra.coordinator.rounds.records import HEAD_FORMAT_VERSION, Head
 from fedspectra.coordinator.storage.checkpoint import (
@@ -82,6 +84,7 @@ class CheckpointKeeper:
         self._points: tuple[RestorePoint, ...] = ()
         """The known points of the current history, newest first."""
         self._operator_state: tuple[OperatorState, int] | None = None
+        self._skip_record: AuditRecord | None = None
         self._required_version = self._confirmed_version = -1
         self._failure: Exception | None = None
         self._save_requested = asyncio.Event()
@@ -225,6 +228,7 @@ class CheckpointKeeper:
             await self._metadata.write_barrier()
         head, state = await self.read_state()
         await self._record_revocations(state.audit_log)
+        await self._record_skip(head.header, state.audit_log)
         configuration, saved = self._config.configuration, self._saved
         if configuration.saved_sequence < configuration.current.sequence:
             await asyncio.to_thread(configuration.write_file)
@@ -242,6 +246,16 @@ class CheckpointKeeper:
                 save_checkpoint, self._store.disk, checkpoint, retires_previous=saved is None
             )
             self._saved, self._points = checkpoint, checkpoint.points
+
+    async def _record_skip(self, header: VersionHeader, audit_log: Sequence[AuditRecord]) -> None:
+        """Record the floor of the latest skip in the kit, so that a later one exceeds it whatever
+        the disks have lost. The floor of a restore is recorded at the end of its first start."""
+        record = next((each for each in reversed(audit_log) if each.action == "restore"), None)
+        if record and record != self._skip_record:
+            if (version := parse_audit_version(record.subject)) > (header.restore_version or 0):
+                arguments = self._config.kit_directory, version - 1, record.recorded_at
+                await asyncio.to_thread(write_floor_record, *arguments)
+            self._skip_record = record
 
     async def _find_linked_version(self, header: VersionHeader) -> int:
         """Return `Checkpoint.linked_version` for a checkpoint that ends at `header`."""

@@ -21,6 +21,7 @@ from fedspectra.coordinator.storage.metadata import MetadataStore, StateView
 from fedspectra.coordinator.storage.proofs import read_proof_contents, save_proof
 from fedspectra.coordinator.storage.replication import ReplicatedStore
 from fedspectra.protocol.base import Digest
+from fedspectra.protocol.errors import UnavailableError
 from fedspectra.protocol.operator import AuditRecord
 from fedspectra.protocol.status import LOSS_REASON
 
@@ -42,7 +43,7 @@ class LossHandler:
         chain: VersionChain,
     ) -> None:
         self._config = config
-        self._gateway = member.gateway
+        self._member, self._gateway = member, member.gateway
         self._queue = member.loss_queue
         self._metadata = metadata
         self._store = store
@@ -128,13 +129,24 @@ class LossHandler:
         except OSError as error:
             logger.warning("cannot save the proof of a loss outside etcd: %s", error)
 
+    async def _fetch_peer_floors(self) -> list[tuple[int, float]]:
+        """Return the floors in the peers' kits, with their Unix times.
+
+        A majority has recorded each skip that a bank has seen, so a majority must answer.
+        """
+        statuses = await self._member.relay_statuses()
+        if (count := 1 + len(statuses)) < self._config.configuration.current.copy_count:
+            raise UnavailableError(f"only {count} replicas have reported their version floors")
+        records = filter(None, (each.floor_record for each in statuses.values()))
+        return [(floor, milliseconds / 1000) for floor, milliseconds in records]
+
     async def skip_to_floor(self, basis: StateView) -> None:
         """Try to publish the head of `basis` again, above every possibly used number."""
         parent, store = basis.state.head, self._store
         await self._chain.wait_for_version(parent.header.version)
-        floor = compute_version_floor(
-            self._config.kit_directory, [(parent.header.version, parent.header.committed_at)]
-        )
+        versions = [(parent.header.version, parent.header.committed_at)]
+        versions += await self._fetch_peer_floors()
+        floor = compute_version_floor(self._config.kit_directory, versions)
         optimizer_digest = parent.header.optimizer_state_digest
         lineage = await read_lineage(self._chain, parent.header.version)
         content = VersionContent(

@@ -1,9 +1,10 @@
-"""Empty files that say whose a data directory is, and that a kit's consortium has run.
+"""Empty files that say whose a data directory is, that a kit's consortium has run, and its floors.
 
 Their names are their content, so neither a flipped bit nor a lack of free blocks affects them.
 """
 
 import logging
+import re
 from pathlib import Path
 
 from fedspectra.pki import layout
@@ -14,6 +15,7 @@ from fedspectra.system.files import sync_directory
 logger = logging.getLogger(__name__)
 
 _CONSORTIUM_PREFIX = "consortium-"
+_FLOOR_PATTERN = re.compile("version-floor-([0-9]+)-at-([0-9]+)")
 
 
 def check_consortium_marker(kit_directory: Path, data_directory: Path) -> None:
@@ -46,6 +48,21 @@ def write_start_record(kit_directory: Path) -> None:
             "replicas never start a second history on empty disks.",
             error,
         )
+
+
+def read_floor_records(kit_directory: Path) -> dict[int, int]:
+    """Return the floors of restores and skips in the kit, with its Unix time in milliseconds."""
+    matches = (_FLOOR_PATTERN.fullmatch(path.name) for path in kit_directory.glob("version-*"))
+    return {int(match[1]): int(match[2]) for match in matches if match}
+
+
+def write_floor_record(kit_directory: Path, floor: int, timestamp: float) -> None:
+    """Record the `floor` of the Unix time `timestamp` in the kit, unless it has that floor."""
+    try:
+        if floor not in read_floor_records(kit_directory):
+            _create_file(kit_directory / f"version-floor-{floor}-at-{int(1000 * timestamp)}")
+    except OSError as error:
+        logger.warning("cannot record version floor %d in the kit: %s. Back up now.", floor, error)
 
 
 def _get_marker_path(kit_directory: Path, data_directory: Path) -> Path:

@@ -36,11 +36,13 @@ from fedspectra.coordinator.etcd.verification import MemberVerifier
 from fedspectra.coordinator.etcd.wal import LogSummary
 from fedspectra.coordinator.markers import (
     has_start_record,
+    read_floor_records,
     write_consortium_marker,
     write_start_record,
 )
 from fedspectra.coordinator.storage.loss_records import LossQueue
 from fedspectra.protocol.errors import StorageError, unwrap_exception_group
+from fedspectra.protocol.kit import ReplicaAddress
 from fedspectra.protocol.status import QUOTA_REASON
 
 logger = logging.getLogger(__name__)
@@ -189,6 +191,7 @@ class EtcdMember:
             has_leader=has_leader,
             configuration_sequence=self._config.configuration.saved_sequence,
             has_served=has_start_record(self._config.kit_directory),
+            floor_record=max(read_floor_records(self._config.kit_directory).items(), default=None),
             confirmed_digest=self._storage.read_confirmed_digest() if has_leader else None,
         )
 
@@ -201,6 +204,11 @@ class EtcdMember:
         """Return new statuses of the peers, for a replica that cannot reach them all."""
         await self._storage_opened.wait()
         return await self._peers.call_peers("status", MemberStatus)
+
+    async def record_next_address(self, address: ReplicaAddress) -> None:
+        """Ask for the status of a moving peer at `address` too."""
+        await self._storage_opened.wait()
+        self._peers.next_addresses[address.name] = address
 
     async def delete_demotion(self) -> None:
         """Delete the member's `Demotion`. Raise EtcdUnavailableError unless it is a live voter."""

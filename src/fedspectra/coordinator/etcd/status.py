@@ -103,6 +103,8 @@ class MemberStatus(Message, frozen=True, kw_only=True, forbid_unknown_fields=Fal
     """etcd's id of the member's cluster. 0 if unknown."""
     has_served: bool = False
     """Whether the replica's kit records that it has been a verified member, on any disk."""
+    floor_record: tuple[int, int] | None = None
+    """The highest floor in the replica's kit, with its Unix time in milliseconds."""
     confirmed_digest: ConfirmedDigest | None = None
     """The latest that the member has recorded. Sent only with `has_leader`."""
     is_voting: bool = False
@@ -133,6 +135,7 @@ def describe_member(
     has_leader: bool,
     configuration_sequence: int = 0,
     has_served: bool = False,
+    floor_record: tuple[int, int] | None = None,
     confirmed_digest: ConfirmedDigest | None = None,
 ) -> MemberStatus:
     """Return the status of a member.
@@ -156,6 +159,7 @@ def describe_member(
         restore_summary=state.restore_summary,
         cluster_id=data.log.cluster_id if data.log and not state.is_joining else 0,
         has_served=has_served,
+        floor_record=floor_record,
         confirmed_digest=confirmed_digest,
         is_voting=has_leader or (is_active and position != NO_LOG),
         has_leader=has_leader,

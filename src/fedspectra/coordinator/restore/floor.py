@@ -1,18 +1,13 @@
 """The default version floor, and the record of earlier floors in a replica's kit."""
 
-import logging
-import re
 import time
 from collections.abc import Iterable
 from pathlib import Path
 
 from fedspectra.coordinator.etcd.gateway import EtcdGateway
+from fedspectra.coordinator.markers import read_floor_records, write_floor_record
 from fedspectra.coordinator.restore.record import read_version_floor
-from fedspectra.system.files import sync_directory
 
-logger = logging.getLogger(__name__)
-
-_RECORD_PATTERN = re.compile("version-floor-([0-9]+)-at-([0-9]+)")
 _MAX_CLOCK_SKEW_MILLISECONDS = 86_400_000
 """Certificates need clocks that agree within a day."""
 
@@ -25,7 +20,7 @@ def compute_version_floor(kit_directory: Path, versions: Iterable[tuple[int, flo
     millisecond, so the versions after an earlier restore stay below it, though no disk knows them.
     """
     now = int(1000 * time.time())
-    timestamps = _read_floor_records(kit_directory)
+    timestamps = [*read_floor_records(kit_directory).items()]
     timestamps += ((version, int(1000 * committed_at)) for version, committed_at in versions)
     floors = [now]
     for version, timestamp in timestamps:
@@ -38,24 +33,10 @@ def compute_version_floor(kit_directory: Path, versions: Iterable[tuple[int, flo
 async def find_unrecorded_floor(kit_directory: Path, gateway: EtcdGateway) -> int | None:
     """Return the floor of the cluster's restore, unless the kit has recorded it."""
     floor = await read_version_floor(gateway)
-    return None if floor in dict(_read_floor_records(kit_directory)) else floor
+    return None if floor in read_floor_records(kit_directory) else floor
 
 
 async def record_version_floor(kit_directory: Path, gateway: EtcdGateway) -> None:
-    """Record the floor of the cluster's restore in the kit, which outlasts the data directory.
-
-    The record is the name of an empty file, so it needs no free block.
-    """
-    if (floor := await find_unrecorded_floor(kit_directory, gateway)) is None:
-        return
-    try:
-        (kit_directory / f"version-floor-{floor}-at-{int(1000 * time.time())}").touch()
-        sync_directory(kit_directory)
-    except OSError as error:
-        logger.warning("cannot record version floor %d in the kit: %s. Back up now.", floor, error)
-
-
-def _read_floor_records(kit_directory: Path) -> list[tuple[int, int]]:
-    """Return each recorded floor, with the Unix time of its record in milliseconds."""
-    matches = (_RECORD_PATTERN.fullmatch(path.name) for path in kit_directory.glob("version-*"))
-    return [(int(match[1]), int(match[2])) for match in matches if match]
+    """Record the floor of the cluster's restore in the kit, which outlasts the data directory."""
+    if (floor := await read_version_floor(gateway)) is not None:
+        write_floor_record(kit_directory, floor, time.time())
