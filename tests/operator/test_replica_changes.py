@@ -140,11 +140,6 @@ async def test_refused_and_abandoned_changes_leave_the_replicas_as_they_were(tmp
         await cluster.run_round(1, "a")
 
 
-@pytest.mark.xfail(
-    reason="The peers ask for the moving replica's log only at its old address",
-    raises=AssertionError,
-    strict=True,
-)
 async def test_replica_restarts_during_a_move_that_keeps_the_machine(tmp_path):
     async with run_consortium(tmp_path, "a") as (cluster, operator):
         kit, output = cluster.load_config(2).kit_directory, tmp_path / "output"
@@ -155,11 +150,14 @@ async def test_replica_restarts_during_a_move_that_keeps_the_machine(tmp_path):
         await wait_until((output / "kit.json").exists)
         move.cancel()
         await asyncio.gather(move, return_exceptions=True)
-        await cluster.stop_replicas(2, 1)
+        await cluster.stop_replicas(2)
+        await cluster.run_round(0, "a")
+        await cluster.stop_replicas(1)
         shutil.copytree(output, kit, dirs_exist_ok=True)
 
         await launch_replicas(cluster, 2, 1)
 
-        restarted, reason = cluster.replicas[1], f"no answer from {address.name}"
-        await wait_until(lambda: restarted.is_ready or reason in restarted.describe_unreadiness())
-        assert restarted.is_ready
+        await wait_until(lambda: cluster.replicas[1].is_ready)
+        await cluster.run_round(1, "a")
+        await move_replica(operator, address, kit / "request.pem", output)
+        await wait_until_healthy(cluster)

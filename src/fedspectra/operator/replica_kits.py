@@ -66,13 +66,15 @@ async def write_replica_kit(
     other_names = [each.name for each in kit.replicas if each.name != kit.name]
     replica_keys = await _find_admitted_keys(operator, keys, other_names)
     [address] = [each for each in kit.replicas if each.name == kit.name]
+    published_keys = (await operator.get_configuration()).keys
+    is_current_key = (kit.name, encoded_key) in await _list_replica_keys(operator, published_keys)
     certificate = Authority.load(operator.kit_directory).issue_certificate(
         public_key,
         "replica",
         kit.name,
         (address.host, address.peer_endpoint[0]),
         # While no key is pinned, the kit for a replica's current key must work as it is.
-        needs_pinned_key=bool(keys.replica_keys) or (kit.name, encoded_key) not in named_keys,
+        needs_pinned_key=bool(published_keys.replica_keys) or not is_current_key,
     )
     files = await operator.fetch_replica_files(encode_certificate(certificate))
     output_directory /= subdirectory

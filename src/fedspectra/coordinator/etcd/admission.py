@@ -243,6 +243,8 @@ class MemberAdmission:
         """Request the peers' statuses, and return the decision with them."""
         configuration = self._config.configuration.current
         if self._config.address not in configuration.replicas:
+            if data.log and self._config.name in configuration.names:
+                await self._peers.announce_address()  # A peer's start may depend on this log.
             raise EtcdUnavailableError(self._config.describe_exclusion())
         statuses = await self._peers.fetch_statuses(
             expected_names, has_demotion=bool(data.state.demotion)

@@ -6,6 +6,9 @@ import time
 from collections.abc import Awaitable, Callable, Collection
 from typing import Protocol, TypeVar
 
+import msgspec
+from msgspec.structs import replace
+
 from fedspectra.coordinator.config import ReplicaConfig
 from fedspectra.coordinator.etcd import membership
 from fedspectra.coordinator.etcd.failures import InvalidDataError
@@ -15,6 +18,7 @@ from fedspectra.coordinator.etcd.gateway import (
     EtcdGateway,
     EtcdUnavailableError,
 )
+from fedspectra.coordinator.etcd.start_rule import is_outdated
 from fedspectra.coordinator.etcd.status import MemberStatus
 from fedspectra.coordinator.http.messages import (
     Request,
@@ -22,10 +26,11 @@ from fedspectra.coordinator.http.messages import (
     Response,
     create_json_response,
 )
+from fedspectra.coordinator.peer_pools import PeerPools
 from fedspectra.coordinator.storage.loss_records import LossQueue
 from fedspectra.coordinator.upgrade import describe_retired_release, is_earlier_release
 from fedspectra.protocol.kit import ReplicaAddress
-from fedspectra.protocol.wire import RELEASE_HEADER, decode_reply
+from fedspectra.protocol.wire import RELEASE_HEADER, decode_message, decode_reply
 
 STATUS_TIMEOUT = 1.5
 JOIN_TIMEOUT = 90.0
@@ -41,6 +46,7 @@ class Supervisor(Protocol):
 
     async def read_status(self) -> MemberStatus: ...
     async def relay_statuses(self) -> dict[str, MemberStatus]: ...
+    async def record_next_address(self, address: ReplicaAddress) -> None: ...
     async def stop_leaderless_process(self) -> None: ...
     async def delete_demotion(self) -> None: ...
     async def delete_demotions(self, voter_count: int) -> None: ...
@@ -98,6 +104,10 @@ def create_peer_handler(
         if identity.role != "replica" or identity.name not in addresses:
             message = f"{identity.role} {identity.name!r} is not a peer of this replica"
             return _create_text_response(message, 403)
+        if request.path == "/etcd/next-address":
+            address = decode_message(await request.read_body(), ReplicaAddress)
+            await supervisor.record_next_address(replace(address, name=identity.name))
+            return create_json_response(None)
         if (method := methods.get(request.path.removeprefix("/etcd/"))) is None:
             return _create_text_response(f"there is no endpoint {request.path}", 404)
         try:
@@ -119,6 +129,8 @@ class PeerClient:
     def __init__(self, config: ReplicaConfig) -> None:
         self.retired_names: set[str] = set()
         """The peers that have answered their latest call as release 0.3 or earlier."""
+        self.next_addresses: dict[str, ReplicaAddress] = {}
+        """Where peers that have restarted for a move wait for it, with their disks."""
         self._pools = config.create_peer_pools()
         self._config = config
 
@@ -126,14 +138,33 @@ class PeerClient:
         """Close the connections."""
         await self._pools.aclose()
 
+    async def announce_address(self) -> None:
+        """Tell the peers that answer the address of this process, which the configuration lacks."""
+        body = [msgspec.json.encode(self._config.address)]
+
+        async def send_address(name: str) -> None:
+            with contextlib.suppress(OSError):
+                async with asyncio.timeout(STATUS_TIMEOUT):
+                    await self._pools[name].send_request(
+                        "POST", "/etcd/next-address", body, inactivity_timeout=STATUS_TIMEOUT
+                    )
+
+        await asyncio.gather(*map(send_address, self._pools))
+
     async def call_peer(
-        self, name: str, method: str, reply_type: type[Reply], revision: int = 0
+        self,
+        name: str,
+        method: str,
+        reply_type: type[Reply],
+        revision: int = 0,
+        *,
+        pools: PeerPools | None = None,
     ) -> Reply:
         """Return the reply of replica `name`; raise EtcdUnavailableError on any failure."""
         timeout = STATUS_TIMEOUT if method == "status" else REQUEST_TIMEOUT
         try:
             async with asyncio.timeout(timeout):
-                response = await self._pools[name].send_request(
+                response = await (pools or self._pools)[name].send_request(
                     "POST", f"/etcd/{method}?revision={revision}", inactivity_timeout=timeout
                 )
         except OSError as error:
@@ -183,6 +214,9 @@ class PeerClient:
         """
         names = set(expected_names or self._pools)
         statuses = await self.call_peers("status", MemberStatus, names.issubset)
+        for name in (self.next_addresses.keys() & self._pools.keys()) - statuses.keys():
+            if status := await self._fetch_moving_status(self.next_addresses[name]):
+                statuses[name] = status
         has_leader = any(status.has_leader for status in statuses.values())
         lacks_logs = sum(status.has_log for status in statuses.values()) < self._config.majority
         record_count = sum(bool(s.has_log and s.demotion) for s in statuses.values())
@@ -197,3 +231,19 @@ class PeerClient:
                     if not relayed[name].has_leader:
                         statuses[name] = relayed[name]
         return statuses
+
+    async def _fetch_moving_status(self, address: ReplicaAddress) -> MemberStatus | None:
+        """Return the status of the stopped member at `address`, if its log is still the voter's.
+
+        An empty disk or a log from before the last change is not that of the silent replica.
+        """
+        pools = self._config.create_peer_pools([address])
+        async with contextlib.aclosing(pools):
+            try:
+                status = await self.call_peer(address.name, "status", MemberStatus, pools=pools)
+            except EtcdUnavailableError:
+                self.next_addresses.pop(address.name, None)  # A waiting process repeats it.
+                return None
+        configuration = self._config.configuration.current
+        is_voter = status.has_log and not is_outdated(status.epoch, status.position, configuration)
+        return status if is_voter and not (status.is_voting or status.has_leader) else None
