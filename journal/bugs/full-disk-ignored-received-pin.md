@@ -9,7 +9,7 @@ Found by a model that tested the clients and connectors, on real processes. Rele
 **Fix.** Before it stores a received pin or its end, the client announces it by a lock on the state directory, as it does [for a rollback](read-only-state-hides-rollback.md). The gate takes the later pin,
 and remembers an announced one. The exchange also runs if the stored directives cannot be updated.
 
-**Not covered.** A process that [starts after the client has stopped](unstored-pin-ends-with-the-client.md), while the disk is still full, knows only the stored pin. So does one on a file system without such locks.
+**Not covered.** A process that [starts after the client has stopped](unstored-pin-ends-with-the-client.md), while the disk is still read-only, knows only the stored pin.
 
 **Cost.** Three system calls per read of the pin.
 

@@ -1,16 +1,19 @@
 # A restart beside a `move-replica` in place halts the commits
 
-Found by a model testing release 0.4. **Open.**
+Found by a model testing release 0.4.
 
 **Symptom.** A replica restarts with the kit for its new address. If another one restarts before the command has begun the change, no replica becomes ready until the old kit runs again.
 
 **Cause.** A start needs the third replica's log position, and asks for it only at the configured address.
 
-**Attempt.** The waiting process announced its address, and the peers asked for its status there ([patch](../../benchmarks/alternatives/moving-replica-status.patch)). The status could be fetched, but the announcement got 403:
-the new certificate counts as a replica's only once a configuration pins its key, also if the key is the old one. That rule keeps [an abandoned kit](bug-abandoned-move-kit.md) from acting as a replica, so it was not loosened.
+**Fix.** The waiting process announces its address, and a peer that gets no answer at the old one asks there. It counts only a log that is not from before the last change, of a member that does not vote.
 
-**Left to try.** `move-replica` could publish the pinned key and the next address before it writes the kit. That adds a field to the configuration, and changes the consortium before the new process answers.
+**A first attempt** had only that, and the announcement got 403: the new certificate counted as a replica's only once a configuration pinned its key, which keeps [an abandoned kit](bug-abandoned-move-kit.md) from acting as a replica.
+The kit for a replica's current key was meant to be exempt, but `move-replica` decided that from the keys that it was about to publish. It now uses the published ones. The holder of that key already has a valid certificate.
 
-The waiting process could also serve its status at its old address. That was not built: the new certificate may not name the old host, and the port would be taken from the old kit.
+**Rejected.** Publishing the next address first changes the consortium before the new process answers. Serving the status at the old address needs the old kit's port and host name.
 
-**Test.** The expected failure in `tests/operator/test_replica_changes.py`.
+**Cost.** One request to each peer per start attempt of the waiting process. If its log is longer than both others', because it was the leader and they have elected none since,
+the commits still wait for its old kit, as they do for any longest log that cannot run etcd.
+
+**Test.** `tests/operator/test_replica_changes.py::test_replica_restarts_during_a_move_that_keeps_the_machine`

@@ -14,6 +14,6 @@ withdraws nothing at that bank: it is tested against the lost versions, like its
 Testing every restore that keeps the model would hold back an early backup that the operator has chosen.
 
 **Cost.** Such a bank scores with a version that no replica has, and reports the hold, until a version passes or the operator rolls back.
-Without a rollback, a hold is stored only if the process that made it also accepts the next version. A bank that was offline or pinned throughout the fault knows of none.
+A bank that had not held the version back itself needed [a later fix](restore-passes-unrecorded-fault.md), which also changed the reference.
 
 **Test.** `test_restore_of_a_held_back_version_leaves_the_lost_one_scoring` in `tests/client/scoring/test_version_histories.py`.

@@ -12,7 +12,9 @@ its previous one, so only the last can be confirmed and still rank so.
 
 **Cost.** One more pass over the log's last file.
 
-**Left.** An entry that a later leader has overwritten counts as committed once the commit index passes it. That matters only if the replica rejoins, and then stops before the bank's retry.
-The test's case `has_rejoined` is an expected failure. It appends the later leader's entry and commit index to the log itself.
+**A second case,** which a model found in the code: an entry that a later leader had overwritten counted as committed once the commit index passed it. The file keeps both entries.
+The reader now replays the log as etcd does: an entry replaces all earlier ones from its index on, and a snapshot those of earlier terms. It decodes every entry's index for that,
+but checks the CRC only of an entry that puts a value or replaces one.
 
 **Test.** `tests/coordinator/api/test_directives.py::test_write_in_the_log_of_a_deposed_leader_does_not_outrank_a_later_one`
+and `tests/coordinator/etcd/test_wal.py::test_replaced_entry_proposes_no_value`. Both append the later leader's records to a real log themselves.
