@@ -238,10 +238,11 @@ async def test_abandoned_upload_leaves_the_queue_of_a_sealed_round(tmp_path, mon
         await wait_until(lambda: not replica.acceptor._queue)
 
 
-def count_downloads(durations, round_count):
+def count_downloads(durations, round_count, start_interval=0):
     """Return how many latest models each bank completes, if one takes its `durations` in rounds.
 
-    An aborted download restarts at once, and a completed one in a later round.
+    An aborted download restarts at once, and a completed one in a later round. The banks' first
+    downloads are `start_interval` rounds apart.
     """
     tracker, counts = replies.ReplyTracker(lambda _: None), [0] * len(durations)
     downloads, generator = {}, np.random.default_rng(0)
@@ -254,7 +255,8 @@ def count_downloads(durations, round_count):
                 del downloads[bank]
         for check_index in range(3):
             for bank, duration in enumerate(durations):
-                is_due = bank not in downloads and not check_index and generator.random() < 0.5
+                is_idle = bank not in downloads and round_number >= bank * start_interval
+                is_due = is_idle and not check_index and generator.random() < 0.5
                 if is_due or (bank in downloads and downloads[bank][1].is_aborted):
                     reply = create_reply(tracker, str(bank), model, model)
                     downloads[bank] = round_number + duration, *reply
@@ -269,3 +271,14 @@ def test_slowest_bank_completes_its_downloads_although_others_exceed_the_budget(
     slowest_count, *counts = count_downloads([40, *range(1, 13), *range(1, 13)], 1000)
     assert slowest_count >= 10
     assert min(counts) >= 40
+
+
+@pytest.mark.xfail(
+    reason="banks with equal numbers of aborts displace each other in turn",
+    raises=AssertionError,
+    strict=True,
+)
+def test_slow_banks_complete_downloads_although_twenty_of_them_exceed_the_budget(monkeypatch):
+    monkeypatch.setattr(replies, "LARGE_REPLY_BYTES", 1)
+    monkeypatch.setattr(replies, "REPLY_BUDGET_BYTES", 4 * 9)
+    assert min(count_downloads([1, 2, 4, 12, *[100] * 20], 1000, start_interval=3)) > 0
