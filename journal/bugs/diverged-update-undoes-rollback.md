@@ -13,6 +13,8 @@ A model's lead, confirmed by a test. Release 0.4 has it too.
 **A round without an update on a later base** has only the diverged norms, and still undid the rollback. Its bound is now 0: the updates count, with their scores, but move nothing.
 That costs the step of one round, on a model that the operator has abandoned. The norms of the rollback's source would need its detector state, in the replicas and in `verify`.
 
+On a real replica, with updates 10,000 times as large as healthy ones, that round's step had a norm of 638 before, and has 0.
+
 Likewise, if the only later updates are tiny, as those of a bank without labels are, they clip the earlier ones for that round. They never clip an update on a later base.
 
 **Test.** `tests/coordinator/test_rollback_clipping.py`

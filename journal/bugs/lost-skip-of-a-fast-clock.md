@@ -15,4 +15,6 @@ waits for the skip clears them before the next checkpoint.
 
 **Cost.** One empty file per skip. A silent replica delays a skip by 1.5 s. A read-only kit records nothing, and logs that.
 
+**Rerun** on three real replicas, whose clocks were an hour ahead for the first skip: the second was 3,592,178 below it before, and is 86,400,000 above.
+
 **Test.** `tests/coordinator/test_lost_versions.py::test_skip_exceeds_a_lost_skip_whose_clock_was_ahead`

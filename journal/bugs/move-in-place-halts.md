@@ -16,4 +16,6 @@ The kit for a replica's current key was meant to be exempt, but `move-replica` d
 **Cost.** One request to each peer per start attempt of the waiting process. If its log is longer than both others', because it was the leader and they have elected none since,
 the commits still wait for its old kit, as they do for any longest log that cannot run etcd.
 
+**Rerun** on real processes, with the command paused: the restarted replica was still unready after 60 s before. It is now ready in 2 s, and the move completes.
+
 **Test.** `tests/operator/test_replica_changes.py::test_replica_restarts_during_a_move_that_keeps_the_machine`

@@ -15,7 +15,8 @@ Beyond 64 ranges, adjacent ones are merged instead of forgotten, since a busy ba
 **Cost.** One more download and epoch after such a restore, and up to three assessments a round while it is held back. Until the client has tested it, the lost version scores,
 also in a `serve` on a read-only state whose client has stopped. If the earlier version cannot be downloaded, or its features have left the graph, the lost versions are the reference.
 
-**Measured** on real processes, with a bank that was pinned throughout a learning rate of 0.3 (one run each): after the restore its AUPRC fell from 0.757 to 0.061 before, and stays at 0.768.
+**Rerun** once on real processes, with a bank that was pinned throughout a learning rate of 1.0. The restored version had an AUPRC of 0.032 on the bank's own labels.
+The bank kept its lost version, with 0.978, and later passed a recovered one, with 0.942.
 
 **Test.** `test_restore_of_a_faulty_version_is_tested_although_no_rollback_followed_the_fault` in `tests/client/scoring/test_version_histories.py`.
 `test_restore_of_a_missed_version_is_not_compared_with_the_lost_ones` has the healthy backups.

@@ -17,4 +17,4 @@ The reader now replays the log as etcd does: an entry replaces all earlier ones 
 but checks the CRC only of an entry that puts a value or replaces one.
 
 **Test.** `tests/coordinator/api/test_directives.py::test_write_in_the_log_of_a_deposed_leader_does_not_outrank_a_later_one`
-and `tests/coordinator/etcd/test_wal.py::test_replaced_entry_proposes_no_value`. Both append the later leader's records to a real log themselves.
+and `tests/coordinator/etcd/test_wal.py::test_replaced_entry_proposes_no_value`. Both append the later leader's records to a real log themselves. The second case has not been produced by real elections.

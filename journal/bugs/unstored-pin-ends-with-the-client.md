@@ -8,6 +8,8 @@ A model that fixed [pins on a full disk](full-disk-ignored-received-pin.md) foun
 
 **Fix.** The client also puts the pin into the name of an empty file, `pin-TICKS-NUMBER`, as the gate does with its marker. It keeps that file as `pin-0-0` while the disk has space, so a full one needs only a rename.
 
+**Rerun** on real processes, with a file size limit of 0 at the standby's client: a new `serve` answered with version 36 before. It now refuses until the client can store version 2.
+
 **Cost.** One listing of the state directory per read of the pin.
 
 **Open.** A read-only disk allows no rename. `serve` and each command would have to ask the replicas for the directives, as `serve` does [for a rollback](read-only-state-hides-rollback.md). That was not built.
