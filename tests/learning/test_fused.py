@@ -134,14 +134,15 @@ def test_packed_degree_is_exact_below_65536_and_close_for_any_hub():
         assert packed == pytest.approx(exact, abs=2e-5)
 
 
-def test_addition_is_sampled_as_the_last_row_of_the_graph():
+def test_addition_is_sampled_as_a_row_of_the_graph():
     accounts, transfers = create_frames_with_hubs(["amount", "timestamp"])
     graph = build_graph(accounts, transfers)
     sampler = TransferSampler(graph, estimate_transfer_scale(graph))
     nodes, times = np.array([0, 0, 70, 1], np.uint32), np.array([1.72e9, 1.7e9, 1.71e9, 1.72e9])
     partners = np.array([[9, NO_NODE], [9, NO_NODE], [NO_NODE, 2], [1, 1]], np.uint32)
+    keys = graph.node_keys[np.where(partners == NO_NODE, 0, partners)]
 
-    actual = sample_nodes(sampler.tables, nodes, 0, Additions(partners, np.ones(4, "f4"), times))
+    actual = sample_nodes(sampler.tables, nodes, Additions(partners, keys, np.ones(4, "f4"), times))
 
     for index, node in enumerate(nodes):
         dst, src = np.where(partners[index] == NO_NODE, node, partners[index]).tolist()
@@ -149,7 +150,7 @@ def test_addition_is_sampled_as_the_last_row_of_the_graph():
         appended = TransferSampler(
             build_graph(accounts, pl.concat([transfers, row])), sampler.scale
         )
-        expected = appended.sample_transfers(nodes[[index]], 0)
+        expected = appended.sample_transfers(nodes[[index]])
         for side in range(2):
             own, other = (
                 slice(*actual.offsets[index : index + 2, side]),

@@ -7,11 +7,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedspectra.graph.index.adjacency import Adjacency, Segment
+from fedspectra.graph.index.content_sample import get_hash_cache
 from fedspectra.graph.index.newest import compute_max_times
 from fedspectra.graph.index.node_set import list_distinct_nodes
 from fedspectra.graph.index.node_table import NodeTable
 from fedspectra.graph.index.row_index import build_row_index
-from fedspectra.graph.storage.snapshot import ENDPOINT_COLUMNS, LoadedSnapshot
+from fedspectra.graph.storage.snapshot import ENDPOINT_COLUMNS, PARTNER_COLUMNS, LoadedSnapshot
 from fedspectra.graph.transfers import Direction, Overlay
 from fedspectra.kernels.compilation import compile_kernel
 from fedspectra.kernels.gather import gather_values
@@ -73,10 +74,17 @@ class AppliedOverlay:
         if len(self.removed_rows):
             adjacency = adjacency.hide_rows(self._is_hidden, self._find_nodes(column), node_count)
         if self.added_count:
-            index = build_row_index(self.added_columns[name], node_count)
             times = self.added_columns.get("timestamp")
-            max_times = None if times is None else compute_max_times(times)
-            adjacency = adjacency.append_segment(Segment(len(column), index, times, max_times))
+            segment = Segment(
+                len(column),
+                build_row_index(self.added_columns[name], node_count),
+                self.added_columns[PARTNER_COLUMNS[direction]],
+                get_hash_cache(object(), self.added_count),
+                self.added_columns.get("amount"),
+                times,
+                None if times is None else compute_max_times(times),
+            )
+            adjacency = adjacency.append_segment(segment)
         return adjacency
 
     @cached_property

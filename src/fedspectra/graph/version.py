@@ -13,8 +13,8 @@ import numpy as np
 import polars as pl
 from numpy.typing import NDArray
 
-from fedspectra.graph.index.adjacency import Adjacency, AdjacencyTables
-from fedspectra.graph.index.newest import Newest
+from fedspectra.graph.index.adjacency import Adjacency
+from fedspectra.graph.index.content_sample import AdjacencyTables
 from fedspectra.graph.index.node_set import list_distinct_nodes
 from fedspectra.graph.index.node_table import NodeLookup, NodeTable
 from fedspectra.graph.index.selection import NO_FANOUT
@@ -400,31 +400,13 @@ class Graph:
         nodes = np.require(nodes, np.uint32, ["C", "W"])
         return self._get_adjacency(direction).select_rows(nodes, fanout, seed, self.node_keys)
 
-    def read_positions(
-        self,
-        nodes: NDArray[np.uint32],
-        direction: Direction,
-        offsets: NDArray[np.int64],
-        positions: NDArray[np.uint32],
-        columns: Sequence[Column] = ALL_COLUMNS,
-    ) -> Neighborhoods:
-        """Return chosen transfers of each of `nodes`.
-
-        `positions[offsets[i] : offsets[i + 1]]` are ascending indices into the transfers that
-        `gather_transfers` returns for `nodes[i]`.
-        """
-        nodes = np.require(nodes, np.uint32, ["C", "W"])
-        rows, owners = self._get_adjacency(direction).find_rows(nodes, offsets, positions)
-        return Neighborhoods(offsets, self._read_owned_rows(rows, owners, direction, columns))
-
-    def find_newest(self, nodes: NDArray[np.uint32], direction: Direction) -> Newest:
-        """Return the positions, as in `read_positions`, of the newest transfers of `nodes`."""
-        nodes = _check_indices("nodes", nodes, self.node_count)
-        return self._get_adjacency(direction).find_newest(nodes)
-
     def get_adjacency_tables(self, direction: Direction) -> AdjacencyTables:
         """Return the index for kernels, which is valid only while this graph exists."""
         return self._get_adjacency(direction).get_tables()
+
+    def create_adjacency_tables(self, direction: Direction) -> AdjacencyTables:
+        """Return `get_adjacency_tables` with a cache of its own, for the samples at a cutoff."""
+        return self._get_adjacency(direction).create_tables()
 
     def get_column_pair(self, name: str) -> tuple[NDArray[Any], NDArray[Any]]:
         """Return the column `name` of the snapshot's rows, and of those that the overlay adds."""
@@ -440,15 +422,16 @@ class Graph:
         columns: Sequence[Column],
     ) -> Neighborhoods:
         offsets, rows, owners = self.sample_rows(nodes, direction, fanout, seed)
-        return Neighborhoods(offsets, self._read_owned_rows(rows, owners, direction, columns))
+        return Neighborhoods(offsets, self.read_owned_rows(rows, owners, direction, columns))
 
-    def _read_owned_rows(
+    def read_owned_rows(
         self,
         rows: NDArray[np.uint32],
         owners: NDArray[np.uint32],
         direction: Direction,
         columns: Sequence[Column],
     ) -> Transfers:
+        """Return the transfers at `rows`, whose endpoints in `direction` are `owners`."""
         own_name = ENDPOINT_COLUMNS[direction]
         names = [name for name in self._select_column_names(columns) if name != own_name]
         values = {own_name: owners, **self._read_columns(names, rows)}

@@ -46,10 +46,8 @@ class _OccludingSampler(TransferSampler):
             operation.at(self.out_degree, transfers.src, np.uint32(1))
             operation.at(self.in_degree, transfers.dst, np.uint32(1))
 
-    def select_transfers(
-        self, nodes: UInt32Array, direction: Direction, seed: int
-    ) -> Neighborhoods:
-        found = super().select_transfers(nodes, direction, seed)
+    def select_transfers(self, nodes: UInt32Array, direction: Direction) -> Neighborhoods:
+        found = super().select_transfers(nodes, direction)
         kept = np.flatnonzero(~np.isin(found.transfers.row, self._hidden.row, kind="sort"))
         return Neighborhoods(kept.searchsorted(found.offsets), found.transfers.select_rows(kept))
 
@@ -68,7 +66,7 @@ class Attribution:
         self._builder = predictor.builder.with_tables(tables, sampler)
         node = graph.account_nodes[self._account_rows]
         self.rows = sort_distinct(
-            *(sampler.select_transfers(node, each, 0).transfers.row for each in DIRECTIONS)
+            *(sampler.select_transfers(node, each).transfers.row for each in DIRECTIONS)
         )
         transfers = graph.read_transfers(self.rows, ())
         self.partners = transfers.src ^ transfers.dst ^ node

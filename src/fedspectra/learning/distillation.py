@@ -114,6 +114,5 @@ def _draw_subgraphs(
     size = min(graph.account_count, _ACCOUNTS_PER_DRAW)
     for seed in range(_DRAW_COUNT):
         rows = np.random.default_rng(seed).choice(graph.account_count, size, replace=False)
-        clean = builder.with_seed(seed)
-        faulty = clean.with_fault(fault.rates, (start, end))
-        yield sample_subgraph(clean, rows, hop_count), sample_subgraph(faulty, rows, hop_count)
+        faulty = builder.with_fault(fault.rates, (start, end), seed)
+        yield sample_subgraph(builder, rows, hop_count), sample_subgraph(faulty, rows, hop_count)

@@ -73,7 +73,7 @@ class PaymentPredictor:
         """Return the [row, class] probabilities of one or more account `rows`.
 
         Those of `rows[i]` are what `predictor` would give if the payment `payment_indices[i]`, and
-        no other, were the last row of its graph.
+        no other, were in its graph.
         """
         builder = self.predictor.builder
         if self.weights is None:
@@ -149,7 +149,7 @@ def _sample_hop(
     Those begin with `nodes`. The sample includes the payment `index`.
     """
     additions = _list_additions(payments, np.full(len(nodes), index), nodes)
-    sample = sample_nodes(transfers, nodes, 0, additions)
+    sample = sample_nodes(transfers, nodes, additions)
     values, bit_count = np.concatenate((nodes, sample.partners)), 4
     while 1 << bit_count < 4 * len(values):
         bit_count += 1
@@ -169,11 +169,13 @@ def _sample_hop(
 def _list_additions(payments: Payments, indices: Int64Array, nodes: UInt32Array) -> Additions:
     """Return what the payment `indices[i]` adds to `nodes[i]`."""
     partners = np.full((len(nodes), 2), NO_NODE, np.uint32)
+    keys = np.zeros((len(nodes), 2), np.uint64)
     for position, index in enumerate(indices):
         for side in range(2):
             if payments.nodes[index, side] == nodes[position]:
                 partners[position, side] = payments.nodes[index, 1 - side]
-    return Additions(partners, payments.amounts[indices], payments.timestamps[indices])
+                keys[position, side] = payments.keys[index, 1 - side]
+    return Additions(partners, keys, payments.amounts[indices], payments.timestamps[indices])
 
 
 @compile_kernel
@@ -244,6 +246,6 @@ def _sample_copies(
     """Return the sample of `copies`, and the copy of the partner of each of its transfers."""
     indices, nodes = copies >> 32, copies.astype(np.uint32)
     additions = _list_additions(payments, indices, nodes)
-    sample = sample_nodes(builder.sampler.tables, nodes, 0, additions)
+    sample = sample_nodes(builder.sampler.tables, nodes, additions)
     owners = np.repeat(np.tile(indices, 2), np.diff(sample.offsets, axis=0).T.ravel())
     return sample, owners << 32 | sample.partners

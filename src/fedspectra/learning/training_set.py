@@ -63,7 +63,7 @@ class TrainingSet:
         """Yield the non-empty batches of each local step. Without usable labels there is none."""
         if not self._is_usable:
             return
-        builder = self.builder.with_seed(int(generator.integers(2**31)))
+        seed = int(generator.integers(2**31))
         stored_size = round(self._stored_share * training.batch_size)
         strata, step_count = [], training.local_steps
         if size := training.batch_size - stored_size:
@@ -71,7 +71,7 @@ class TrainingSet:
                 draw_balanced_sample(self._class_rows[0], size, generator)
                 for _ in range(step_count)
             ]
-            builder = builder.with_fault(FaultRates(join_phantom=phantom_rate))
+            builder = self.builder.with_fault(FaultRates(join_phantom=phantom_rate), seed=seed)
             strata.append(self._build_batches(builder, samples))
         if self._stored and stored_size:
             strata.append(self._stored.draw_training_batches(step_count, stored_size, generator))

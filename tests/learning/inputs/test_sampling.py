@@ -26,7 +26,7 @@ def build_from_rows(rows, account_count):
 
 def sample_accounts(graph):
     return TransferSampler(graph, estimate_transfer_scale(graph)).sample_transfers(
-        graph.account_nodes, 0
+        graph.account_nodes
     )
 
 
@@ -35,11 +35,12 @@ def sample_accounts(graph):
 def test_edges_are_the_distinct_partners_of_transfers_in_time_order(rows):
     graph = build_from_rows(rows, account_count=8)
     sample = sample_accounts(graph)
-    edges = merge_partners(sample)
+    edges, keys = merge_partners(sample), graph.node_keys[graph.account_nodes]
     for segment in range(16):
         account, direction = divmod(segment, 2)
         own_rows = sorted(
-            (row for row in rows if row[direction] == account), key=lambda row: row[2]
+            (row for row in rows if row[direction] == account),
+            key=lambda row: (row[2], keys[row[1 - direction]]),
         )
         expected = [row[1 - direction] for row in own_rows]
         transfers = slice(*sample.offsets[account : account + 2, direction])
@@ -57,7 +58,7 @@ def test_hub_contributes_only_the_fanout():
 def test_sample_of_a_node_is_independent_of_its_batch():
     graph = create_graph(0)
     sampler, nodes = InputBuilder(graph, MODEL).sampler, graph.account_nodes
-    part, whole = (sampler.sample_transfers(each, 0) for each in (nodes[7:20], nodes))
+    part, whole = (sampler.sample_transfers(each) for each in (nodes[7:20], nodes))
     indices = np.concatenate([np.arange(*bounds) for bounds in whole.offsets[[7, 20]].T])
     np.testing.assert_equal(part[1:], (whole.codes[indices], whole.partners[indices]))
 

@@ -1,79 +1,83 @@
+"""The model's sample of transfers depends on their content alone."""
+
 import numpy as np
 import polars as pl
 import pytest
 
 from fedspectra.graph.build import build_graph
-from fedspectra.graph.index.newest import NEWEST_COUNT
 from fedspectra.graph.store import GraphStore
 from fedspectra.graph.transfers import Overlay
-from fedspectra.learning.inputs.cutoff import select_transfers_until
-from fedspectra.learning.inputs.selection import (
-    FANOUT,
-    LATEST_COUNT,
-    select_positions,
-    select_transfers,
+from fedspectra.learning import create_initial_parameters
+from fedspectra.learning.inference import Predictor, estimate_calibration
+from fedspectra.learning.inputs.sampling import (
+    DIRECTIONS,
+    TransferSampler,
+    estimate_transfer_scale,
 )
+from fedspectra.learning.inputs.selection import FANOUT
+from fedspectra.learning.inputs.transfer_codes import TransferScale
 from fedspectra.tables import BankSource
+from tests.support.learning.small_banks import MODEL, create_frames
 
-KEYS = np.random.default_rng(0).integers(2**64, size=20_000, dtype=np.uint64)
-
-
-def select_for_degree(degree, keys=KEYS):
-    return select_positions(np.full(len(keys), degree, np.uint32), keys, 0)[1].reshape(
-        len(keys), -1
-    )
+NEWEST_COUNT = 8
 
 
-def build_pair(row_count):
-    transfers = pl.DataFrame({"src": 0, "dst": 1, "timestamp": np.arange(float(row_count))})
-    return build_graph(pl.DataFrame({"account_id": [0, 1]}), transfers)
+def build_accounts_graph(transfers, account_count=60):
+    return build_graph(pl.DataFrame({"account_id": range(account_count)}), transfers)
 
 
-@pytest.mark.parametrize("degree", [1, 32, 33, 100, 5000, 2**30])
+def list_samples(graph, cutoff=None):
+    """Return the codes and the partners' keys of each account's sample, in the model's order."""
+    sampler = TransferSampler(graph, TransferScale(1.0, 0.0, 12_000.0), cutoff)
+    sample = sampler.sample_transfers(graph.account_nodes)
+    return sample.offsets.tolist(), sample.codes.tolist(), graph.node_keys[sample.partners].tolist()
+
+
+def sample_times(times, account_count):
+    """Return the [account, rank] sorted sampled times of accounts that are all paid at `times`."""
+    payees = np.arange(account_count).repeat(len(times))
+    transfers = pl.DataFrame({"src": -1, "dst": payees, "timestamp": np.tile(times, account_count)})
+    graph = build_accounts_graph(transfers, account_count)
+    sampler = TransferSampler(graph, estimate_transfer_scale(graph))
+    found = sampler.select_transfers(graph.account_nodes, "incoming")
+    return np.sort(found.transfers.timestamp.reshape(account_count, -1)).astype(int)
+
+
+@pytest.mark.parametrize("degree", [1, 32, 33, 127, 5000])
 def test_new_transfer_enters_the_sample_and_displaces_at_most_one(degree):
-    samples = (select_for_degree(each, KEYS[:300]) for each in (degree, degree + 1))
+    samples = (sample_times(np.arange(float(each)), 50) for each in (degree, degree + 1))
     for before, after in zip(*samples, strict=True):
-        assert after.tolist() == sorted({*after}) and len(after) == min(degree + 1, FANOUT)
-        assert after[-LATEST_COUNT:].tolist() == [*range(degree + 1)[-LATEST_COUNT:]]
+        assert len({*after}) == min(degree + 1, FANOUT)
+        assert after[-NEWEST_COUNT:].tolist() == [*range(degree + 1)[-NEWEST_COUNT:]]
         assert len({*before} - {*after}) <= 1
 
 
 @pytest.mark.parametrize("degree", [33, 64, 200])
 def test_earlier_transfers_are_sampled_uniformly(degree):
-    count = degree - LATEST_COUNT
-    shares = np.bincount(select_for_degree(degree).ravel())[:count] / len(KEYS)
-    np.testing.assert_allclose(shares, (FANOUT - LATEST_COUNT) / count, atol=0.015)
+    count = degree - NEWEST_COUNT
+    shares = np.bincount(sample_times(np.arange(float(degree)), 20_000).ravel())[:count] / 20_000
+    np.testing.assert_allclose(shares, (FANOUT - NEWEST_COUNT) / count, atol=0.015)
 
 
-def test_32_new_transfers_do_not_displace_the_history():
-    history_counts = (select_for_degree(2 * FANOUT) < FANOUT).sum(axis=1)
-    assert history_counts.min() >= 4 and history_counts.mean() > 13
+def test_copies_of_one_transfer_do_not_displace_other_transfers():
+    times = np.append(np.arange(20.0), np.full(1000, 20.0))
+    assert (sample_times(times, 50) == [*range(20), *[20] * 12]).all()
 
 
-def test_last_row_is_in_the_samples_of_both_of_its_accounts():
-    graph = build_pair(1000)
-    for row, direction in enumerate(("outgoing", "incoming")):
-        assert (
-            999 in select_transfers(graph, graph.account_nodes[[row]], direction, 0).transfers.row
-        )
-
-
-@pytest.mark.parametrize(("row_count", "shown_count"), [(20, 9), (60, 50), (5000, 3001), (99, 0)])
-def test_sample_at_a_cutoff_ends_with_the_latest_transfers_before_it(row_count, shown_count):
-    graph = build_pair(row_count)
-
-    found = select_transfers_until(graph, graph.account_nodes, "incoming", 0, shown_count - 0.5)
-
-    rows = found.transfers.row.tolist()
-    assert found.offsets.tolist() == [0, 0, min(shown_count, FANOUT)] and rows == sorted({*rows})
-    assert rows[-LATEST_COUNT:] == [*range(shown_count)[-LATEST_COUNT:]]
-    assert min(rows, default=0) <= shown_count / 4
-
-
-def test_newest_transfer_is_sampled_also_from_a_file_in_descending_time_order():
-    transfers = pl.DataFrame({"src": 0, "dst": 1, "timestamp": np.arange(5000.0)[::-1].copy()})
-    graph = build_graph(pl.DataFrame({"account_id": [0, 1]}), transfers)
-    assert 0 in select_transfers(graph, graph.account_nodes, "incoming", 0).transfers.row
+@pytest.mark.parametrize("columns", [["amount", "timestamp"], ["amount"], ["timestamp"], []])
+@pytest.mark.parametrize("time_step", [1, 1_000_000])
+def test_scores_do_not_depend_on_the_order_of_the_rows(columns, time_step):
+    accounts, transfers = create_frames(0)
+    hub_transfers = transfers.with_columns(pl.col("src") % 7, pl.col("dst") % 50)
+    transfers = pl.concat([transfers, hub_transfers])
+    transfers = transfers.with_columns(pl.col("timestamp") // time_step * time_step)
+    transfers, scores = transfers.select("src", "dst", *columns), []
+    for rows in (transfers, transfers.sample(fraction=1, shuffle=True, seed=0)):
+        graph, parameters = build_graph(accounts, rows), create_initial_parameters(MODEL, seed=0)
+        calibration = estimate_calibration(graph, MODEL, None)
+        predictor = Predictor(graph, parameters, MODEL, calibration=calibration)
+        scores.append(predictor.predict_probabilities(np.arange(graph.account_count)))
+    np.testing.assert_array_equal(*scores)
 
 
 def create_unordered_part(generator, index):
@@ -92,25 +96,20 @@ def create_unordered_part(generator, index):
     return pl.DataFrame({"src": src, "dst": dst, "timestamp": times})
 
 
-def list_checked_samples(graph):
-    """Return every account's sampled rows, which must include its last and its newest ones."""
-    samples = []
-    for direction in 2 * ("outgoing", "incoming"):  # The second call reads cached scans.
-        sample = select_transfers(graph, graph.account_nodes, direction, 0)
-        whole = graph.gather_transfers(graph.account_nodes, direction)
-        for index in range(graph.account_count):
-            rows = sample.transfers.row[slice(*sample.offsets[index : index + 2])].tolist()
-            own = whole.transfers.select_rows(slice(*whole.offsets[index : index + 2]))
-            dated = own.select_rows(~np.isnan(own.timestamp))
-            newest = dated.row[dated.timestamp.argsort(kind="stable")[-NEWEST_COUNT:]]
-            assert rows == sorted({*rows}) and len(rows) == min(len(own), FANOUT)
-            assert {*newest, *own.row[-LATEST_COUNT:]} <= {*rows}
-            samples.append(rows)
-    return samples
+def rebuild_shuffled(graph, cutoff):
+    """Return a new graph of the transfers of `graph` up to `cutoff`, in a random order."""
+    chunks = [
+        pl.DataFrame(
+            {"src": graph.account_rows[each.src], "dst": graph.account_rows[each.dst]}
+        ).with_columns(timestamp=pl.Series(each.timestamp, nan_to_null=True))
+        for each in graph.iter_transfers()
+    ]
+    transfers = pl.concat(chunks).filter((pl.col("timestamp") <= cutoff).fill_null(True))
+    return build_accounts_graph(transfers.sample(fraction=1, shuffle=True, seed=0))
 
 
 @pytest.mark.parametrize("seed", range(6))
-def test_sample_has_the_newest_transfers_after_any_history_of_the_store(tmp_path, seed):
+def test_sample_is_that_of_a_new_graph_after_any_history_of_the_store(tmp_path, seed):
     generator, store = np.random.default_rng(seed), GraphStore(tmp_path / "store")
     source = BankSource(accounts=tmp_path / "a.parquet", transfers=tmp_path / "t", is_final=True)
     source.transfers.mkdir()
@@ -121,18 +120,28 @@ def test_sample_has_the_newest_transfers_after_any_history_of_the_store(tmp_path
         graph = store.ingest(source)
         rows = np.flatnonzero(generator.random(graph.row_count) < generator.choice([0.1, 0.8]))
         overlay = Overlay(rows, graph.read_transfers(rows[: generator.integers(400)]))
-        expected = [*map(list_checked_samples, (graph, graph.with_overlay(overlay)))]
+        cutoff = 5000 + 1000 * (index + generator.uniform(-2, 1))
         store.compact()
-        graph = store.get_latest()
-        assert [*map(list_checked_samples, (graph, graph.with_overlay(overlay)))] == expected
+        for version in (graph, graph.with_overlay(overlay), store.get_latest()):
+            expected = list_samples(rebuild_shuffled(version, np.inf))
+            assert list_samples(version, cutoff) == list_samples(rebuild_shuffled(version, cutoff))
+            assert (
+                list_samples(version) == list_samples(version) == expected
+            )  # Also from the cache.
 
 
-@pytest.mark.xfail(reason="the sample is one of positions among the stored rows", strict=True)
-def test_sample_does_not_depend_on_the_order_of_the_rows():
-    transfers = pl.DataFrame({"src": 0, "dst": 1, "timestamp": np.arange(100.0)})
-    samples = []
-    for rows in (transfers, transfers.sample(fraction=1, shuffle=True, seed=0)):
-        graph = build_graph(pl.DataFrame({"account_id": [0, 1]}), rows)
-        sample = select_transfers(graph, graph.account_nodes, "incoming", 0)
-        samples.append(sorted(sample.transfers.timestamp))
-    assert samples[0] == samples[1]
+def test_later_snapshot_reuses_the_hashes_of_a_hub(tmp_path):
+    store = GraphStore(tmp_path / "store")
+    source = BankSource(accounts=tmp_path / "a.parquet", transfers=tmp_path / "t", is_final=True)
+    source.transfers.mkdir()
+    pl.DataFrame({"account_id": range(2)}).write_parquet(source.accounts)
+    used_counts = []
+    for index, row_count in enumerate((5000, 10)):
+        part = pl.DataFrame({"src": 0, "dst": 1, "timestamp": np.arange(float(row_count))})
+        part.write_parquet(source.transfers / f"{index}.parquet")
+        graph = store.ingest(source)
+        caches = [graph.storage.build_adjacency(each).segments[0].hash_cache for each in DIRECTIONS]
+        used_counts.append([cache[0] for cache in caches])
+        list_samples(graph)
+        used_counts.append([cache[0] for cache in caches])
+    assert used_counts[0] < used_counts[1] == used_counts[2] == used_counts[3]

@@ -6,13 +6,12 @@ positions in that list, so their results do not depend on the history of appends
 
 from collections.abc import Sequence
 from dataclasses import dataclass
-from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.arrays import Float64Array, UInt32Array
-from fedspectra.graph.index.newest import Newest, ScanCache, create_scan_cache, find_newest
+from fedspectra.arrays import Float32Array, Float64Array, UInt32Array
+from fedspectra.graph.index.content_sample import AdjacencyTables, create_sample_cache
 from fedspectra.graph.index.node_set import NodeSet, list_distinct_nodes
 from fedspectra.graph.index.row_index import RowIndex
 from fedspectra.graph.index.scans import copy_rows, count_kept_rows, update_entries
@@ -21,7 +20,6 @@ from fedspectra.graph.index.selection import (
     SegmentTable,
     find_positions,
     find_ranges,
-    find_rows,
     select_rows,
     sum_ranges,
     write_degrees,
@@ -40,18 +38,15 @@ class Segment:
 
     first_row: int
     index: RowIndex
+    partners: UInt32Array | None = None
+    """The other endpoint of the index's rows. It and the next arrays serve `sample_by_content`."""
+    hash_cache: UInt32Array | None = None
+    """From `get_hash_cache`."""
+    amounts: Float32Array | None = None
+    """None if the graph has no such column, like `times`."""
     times: Float64Array | None = None
-    """The timestamps of the index's rows, if the graph has any."""
     max_times: Float64Array | None = None
     """`compute_max_times(times)`."""
-
-
-class AdjacencyTables(NamedTuple):
-    """An `Adjacency` for kernels. It is valid only while that object exists."""
-
-    segments: SegmentTable
-    removal: SegmentTable
-    scan_cache: ScanCache
 
 
 class Adjacency:
@@ -62,10 +57,16 @@ class Adjacency:
         self._removal = removal
         self._table = _create_table(segments)
         self._removal_table = _create_table([] if removal is None else [Segment(0, removal)])
-        self._scan_cache = create_scan_cache(sum(len(each.index.rows) for each in segments))
+        self._tables = self.create_tables()
 
     def get_tables(self) -> AdjacencyTables:
-        return AdjacencyTables(self._table, self._removal_table, self._scan_cache)
+        """Return the tables whose cache has the samples without a cutoff."""
+        return self._tables
+
+    def create_tables(self) -> AdjacencyTables:
+        """Return tables with an empty cache of samples."""
+        cache = create_sample_cache(sum(len(each.index.rows) for each in self.segments))
+        return AdjacencyTables(self._table, self._removal_table, cache)
 
     def hide_rows(
         self, is_hidden: UInt32Array, nodes: UInt32Array | range, node_count: int
@@ -162,15 +163,6 @@ class Adjacency:
         run_in_parallel(count_chunk, len(nodes), chunk_size=4 * _CHUNK_NODE_COUNT)
         return degrees
 
-    def find_rows(
-        self, nodes: UInt32Array, offsets: NDArray[np.int64], positions: UInt32Array
-    ) -> tuple[UInt32Array, UInt32Array]:
-        """Return the row and the node of each of `positions`, which `offsets` groups by node."""
-        return find_rows(nodes, self._table, self._removal_table, offsets, positions)
-
-    def find_newest(self, nodes: UInt32Array) -> Newest:
-        return find_newest(nodes, self._table, self._removal_table, self._scan_cache)
-
     def select_rows(
         self, nodes: UInt32Array, fanout: int, seed: int, node_keys: NDArray[np.uint64]
     ) -> tuple[NDArray[np.int64], UInt32Array, UInt32Array]:
@@ -211,8 +203,11 @@ def _create_table(segments: Sequence[Segment]) -> SegmentTable:
             each.index.nodes,
             each.index.offsets,
             each.index.rows,
+            each.partners,
+            each.amounts,
             each.times,
             each.max_times,
+            each.hash_cache,
         )
     ]
     first_rows = np.array([segment.first_row for segment in segments], np.int64)

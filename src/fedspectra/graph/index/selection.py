@@ -16,7 +16,7 @@ from fedspectra.kernels.hashing import mix_bits
 from fedspectra.kernels.memory import PREFETCH_DISTANCE, prefetch_far, view_words
 
 NO_FANOUT = 2**32
-NODES, OFFSETS, ROWS, TIMES, MAX_TIMES = range(ARRAY_COUNT := 5)
+NODES, OFFSETS, ROWS, PARTNERS, AMOUNTS, TIMES, MAX_TIMES, HASH_CACHE = range(ARRAY_COUNT := 8)
 """The arrays of a `Segment`, in a `SegmentTable`."""
 _SEARCH_BLOCK_SIZE = 128
 _MIN_INT32, _MAX_INT32 = -(2**31), 2**31 - 1
@@ -76,32 +76,6 @@ def select_rows(
 
 
 @compile_kernel
-def find_rows(
-    nodes: UInt32Array,
-    segments: SegmentTable,
-    removal: SegmentTable,
-    offsets: NDArray[np.int64],
-    positions: UInt32Array,
-) -> tuple[UInt32Array, UInt32Array]:
-    """Return the row and the node of each of `positions`.
-
-    `positions[offsets[i] : offsets[i + 1]]` are ascending indices into the kept rows of `nodes[i]`.
-    `removal` is as in `select_rows`.
-    """
-    ranges, removed_ranges = find_ranges(nodes, segments), find_ranges(nodes, removal)
-    degrees = sum_ranges(ranges, removed_ranges)
-    entries, owners = positions.copy(), np.empty_like(positions)
-    for index, node in enumerate(nodes):
-        start, stop = offsets[index], offsets[index + 1]
-        if start < stop and positions[stop - 1] >= degrees[index]:
-            raise IndexError("positions has an index outside [0, degree)")
-        for block in range(start, stop, simd.LANE_COUNT):
-            simd.store(owners, block, node, stop - block)
-    convert_positions(offsets, ranges, removed_ranges, segments, removal, entries)
-    return entries, owners
-
-
-@compile_kernel
 def convert_positions(
     offsets: NDArray[np.int64],
     ranges: NDArray[np.int64],
@@ -110,7 +84,7 @@ def convert_positions(
     removal: SegmentTable,
     entries: UInt32Array,
 ) -> None:
-    """Replace the positions in `entries` by rows, as `find_rows` does, given the `find_ranges`."""
+    """Replace each node's ascending positions among its kept rows in `entries` by those rows."""
     if len(removed_ranges):
         _skip_removed(offsets, removed_ranges[0], view_words(removal.arrays[0, ROWS]), entries)
     _resolve_positions(offsets, ranges, segments, entries)

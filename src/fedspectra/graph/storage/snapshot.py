@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 from fedspectra.arrays import Float64Array
 from fedspectra.graph.index.account_rows import AccountRows
 from fedspectra.graph.index.adjacency import Adjacency, Segment
+from fedspectra.graph.index.content_sample import get_hash_cache
 from fedspectra.graph.index.newest import compute_max_times
 from fedspectra.graph.index.node_table import MISSING, NodeTable
 from fedspectra.graph.index.row_index import RowIndex
@@ -29,6 +30,7 @@ from fedspectra.graph.storage.layout import IndexLayout, SnapshotLayout, iter_re
 from fedspectra.graph.transfers import ROUTING_COLUMNS, Direction
 
 ENDPOINT_COLUMNS: dict[Direction, str] = {"outgoing": "src", "incoming": "dst"}
+PARTNER_COLUMNS: dict[Direction, str] = {"outgoing": "dst", "incoming": "src"}
 
 
 @dataclass
@@ -194,15 +196,20 @@ class LoadedSnapshot:
         return AccountIds(self.arrays[accounts.ids], self.arrays[accounts.id_batch_ends])
 
     def build_adjacency(self, direction: Direction) -> Adjacency:
-        transfers = self.layout.transfers
-        segments = tuple(
-            Segment(
-                segment.start - transfers.expired_count,
-                self._get_index(segment.indexes[direction]),
+        transfers, segments = self.layout.transfers, []
+        partners = self.arrays[transfers.columns[PARTNER_COLUMNS[direction]]]
+        amounts = transfers.columns.get("amount")
+        for each, times in zip(transfers.segments, self._segment_times, strict=True):
+            index, rows = each.indexes[direction], slice(each.start, each.stop)
+            segment = Segment(
+                each.start - transfers.expired_count,
+                self._get_index(index),
+                partners[rows],
+                get_hash_cache((index.rows, self.layout.node_keys.name), index.rows.length),
+                self.arrays[amounts][rows] if amounts else None,
                 *times,
             )
-            for segment, times in zip(transfers.segments, self._segment_times, strict=True)
-        )
+            segments.append(segment)
         return Adjacency(segments)
 
     @cached_property

@@ -65,7 +65,6 @@ class ExampleSource:
         builder = InputBuilder(
             graph,
             self.model,
-            int(generator.integers(2**31)),
             hide_later_labels(graph, self.labels, self.log, cutoff, generator),
             cutoff if cutoff < self.window.end else None,
         )

@@ -87,7 +87,6 @@ class InputBuilder:
         self,
         graph: Graph,
         model: ModelSpec,
-        seed: int = 0,
         labels: Labels | None = None,
         cutoff: float | None = None,
         normalization: Normalization | None = None,
@@ -96,7 +95,7 @@ class InputBuilder:
         normalization = normalization or estimate_normalization(graph, model.feature_names, cutoff)
         self.shape = get_network_shape(model)
         self._link_input_size = get_link_input_size(model)
-        self.sampler, self._seed = TransferSampler(graph, normalization.transfers, cutoff), seed
+        self.sampler = TransferSampler(graph, normalization.transfers, cutoff)
         self._fault: FaultSimulation | None = None
         self._degree_cutoff = cutoff
         """None if `tables` has the right degrees. Otherwise each batch estimates its own."""
@@ -111,12 +110,6 @@ class InputBuilder:
             amount_level=float(np.log2(normalization.transfers.median_amount) - 6) / 4,
             partner_records=np.empty((0, PARTNER_WORD_COUNT), np.uint32),
         )
-
-    def with_seed(self, seed: int) -> "InputBuilder":
-        """Return a builder that draws other samples."""
-        builder = copy.copy(self)
-        builder._seed = seed
-        return builder
 
     def with_tables(
         self, tables: NodeTables, sampler: TransferSampler | None = None
@@ -135,13 +128,13 @@ class InputBuilder:
         return builder
 
     def with_fault(
-        self, rates: FaultRates, period: tuple[float, float] = (-math.inf, math.inf)
+        self, rates: FaultRates, period: tuple[float, float] = (-math.inf, math.inf), seed: int = 0
     ) -> "InputBuilder":
         """Return a builder that simulates a fault during `period`, where the window is 0 to 1."""
         if not any(rates):
             return self
         builder, (start, end) = copy.copy(self), np.clip(period, 0, 1).tolist()
-        builder._fault = draw_simulation(self.graph, self.sampler, rates, self._seed, period)
+        builder._fault = draw_simulation(self.graph, self.sampler, rates, seed, period)
         builder.tables = self.tables._replace(
             degree_factor=1.0 + (rates.join_phantom - rates.drop) * (end - start),
             degree_offset=builder._fault.uniform_phantoms_per_node,
@@ -167,12 +160,12 @@ class InputBuilder:
 
     def sample_transfers(self, nodes: UInt32Array) -> TransferSample:
         """Return the sampled transfers of `nodes`. A call reads a page of the store once."""
-        sample = self.sampler.sample_transfers(nodes, self._seed)
+        sample = self.sampler.sample_transfers(nodes)
         return simulate_fault(self._fault, nodes, sample) if self._fault else sample
 
     def sample_stored_transfers(self, nodes: UInt32Array) -> TransferSample:
         """Return `sample_transfers(nodes)` from one kernel. It ignores a cutoff and a fault."""
-        return sample_nodes(self.sampler.tables, nodes, self._seed, NO_ADDITIONS)
+        return sample_nodes(self.sampler.tables, nodes, NO_ADDITIONS)
 
     def sample_edges(self, nodes: UInt32Array) -> Edges:
         """Return the distinct sampled partners of `nodes`, in parallel and in little memory."""

@@ -8,9 +8,9 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fedspectra.arrays import Float64Array, Int64Array, UInt32Array
+from fedspectra.arrays import Float64Array, Int64Array, UInt32Array, UInt64Array
 from fedspectra.graph.version import Graph
-from fedspectra.kernels.compilation import compile_inline_kernel, compile_kernel
+from fedspectra.kernels.compilation import compile_inline_kernel, compile_kernel, view_read_only
 from fedspectra.kernels.hashing import mix_bits
 from fedspectra.learning.inputs.sampling import TransferSample, TransferSampler, sort_by_time
 from fedspectra.learning.inputs.selection import FANOUT
@@ -39,6 +39,7 @@ class FaultSimulation(NamedTuple):
     code_range: tuple[int, int]
     """The codes of the transfers in the fault's period."""
     account_rows: NDArray[np.int32]
+    node_keys: UInt64Array
     degrees: tuple[UInt32Array, UInt32Array]
     pool: UInt32Array
     """[direction, transfer, (code, partner)]: transfers of the period, those of accounts first."""
@@ -76,6 +77,7 @@ def draw_simulation(
         generator.integers(2**64, dtype=np.uint64),
         (start, stop),
         graph.account_rows,
+        view_read_only(graph.node_keys),
         (graph.out_degree, graph.in_degree),
         np.stack([codes[order], np.take_along_axis(endpoints[::-1], order, 1)], axis=2),
         np.sum(~is_external, axis=1),
@@ -107,7 +109,7 @@ def simulate_fault(
                     records[:, end + slot] = records[0, end + count], records[1, end + count]
             offsets[index + 1, direction] = end = min(stop, end + FANOUT)
     faulty = TransferSample(offsets, records[0, :end], records[1, :end])
-    sort_by_time(faulty)
+    sort_by_time(faulty, fault.node_keys)
     return faulty
 
 

@@ -7,27 +7,30 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedspectra.arrays import Float32Array, Float64Array, UInt32Array, UInt64Array
-from fedspectra.graph.index.adjacency import AdjacencyTables
-from fedspectra.graph.index.newest import find_newest
-from fedspectra.graph.index.selection import convert_positions, find_ranges, sum_ranges
+from fedspectra.graph.index.content_sample import AdjacencyTables, sample_by_content
+from fedspectra.graph.index.ranking import NO_ROW, find_displaced
 from fedspectra.graph.transfers import Column, Direction, Neighborhoods
 from fedspectra.graph.version import Graph
 from fedspectra.kernels.compilation import compile_inline_kernel, compile_kernel, view_read_only
 from fedspectra.kernels.gather import gather_rows
-from fedspectra.kernels.simd import Vector, count_true_lanes, find_true_lane, load_like
-from fedspectra.learning.inputs.cutoff import select_transfers_until
+from fedspectra.kernels.simd import (
+    Vector,
+    count_true_lanes,
+    find_true_lane,
+    load_like,
+    reduce_sum,
+    store,
+    where,
+)
+from fedspectra.kernels.threads import run_in_parallel
 from fedspectra.learning.inputs.selection import (
     FANOUT,
     SHORT_LANE_COUNT,
     get_lane_indices,
     get_short_lane_indices,
     load,
-    replace_positions,
-    select_positions,
-    select_transfers,
 )
 from fedspectra.learning.inputs.transfer_codes import (
-    AMOUNT_BIT_COUNT,
     COLUMNS,
     TransferScale,
     encode_columns,
@@ -37,7 +40,9 @@ from fedspectra.learning.inputs.transfer_codes import (
 
 DIRECTIONS: tuple[Direction, ...] = ("outgoing", "incoming")
 NO_NODE = 0xFFFFFFFF
+_MIN_INT32 = -(2**31)
 _CALIBRATION_ACCOUNT_COUNT = 1024
+_CHUNK_NODE_COUNT = 1 << 12
 
 
 class TransferSample(NamedTuple):
@@ -69,38 +74,44 @@ class TransferTables(NamedTuple):
 
 
 class Additions(NamedTuple):
-    """For each sampled node, a transfer that is not stored and counts as the graph's last row."""
+    """For each sampled node, a transfer that is not stored but counts as one of the graph's."""
 
     partners: UInt32Array
     """[node, direction], or `NO_NODE` if the node gets no transfer in that direction."""
+    partner_keys: UInt64Array
+    """[node, direction]."""
     amounts: Float32Array
     """NaN if the graph has no such column, like `timestamps`."""
     timestamps: Float64Array
 
 
-NO_ADDITIONS = Additions(np.empty((0, 2), np.uint32), np.empty(0, np.float32), np.empty(0))
+NO_ADDITIONS = Additions(
+    np.empty((0, 2), np.uint32), np.empty((0, 2), np.uint64), np.empty(0, np.float32), np.empty(0)
+)
 
 
 def estimate_transfer_scale(graph: Graph, cutoff: float | None = None) -> TransferScale:
     """Return the scale of the transfers of `graph` whose timestamp is not after `cutoff`."""
     nodes = graph.account_nodes[:: max(graph.account_count // _CALIBRATION_ACCOUNT_COUNT, 1)]
-    samples = []
-    for direction in DIRECTIONS:
-        transfers = graph.sample_transfers(nodes, direction, FANOUT, 0, COLUMNS).transfers
-        if cutoff is not None and transfers.timestamp is not None:
-            transfers = transfers.select_rows(~(transfers.timestamp > cutoff))
-        samples.append(transfers)
-    return estimate_scale(samples)
+    sampler = TransferSampler(graph, estimate_scale([graph.slice_transfers(0, 0)]), cutoff)
+    return estimate_scale([sampler.select_transfers(nodes, each).transfers for each in DIRECTIONS])
 
 
 class TransferSampler:
-    """Samples one graph version. A node's sample depends on the seed, and not on its batch.
+    """Samples one graph version. A node's sample depends only on the content of its transfers.
 
     It encodes transfers relative to `scale`, and ignores those whose timestamp is after `cutoff`.
     """
 
     def __init__(self, graph: Graph, scale: TransferScale, cutoff: float | None = None) -> None:
         self.graph, self.scale, self.cutoff = graph, scale, cutoff
+
+    @cached_property
+    def _adjacencies(self) -> dict[Direction, AdjacencyTables]:
+        graph = self.graph
+        if self.cutoff is None:
+            return {each: graph.get_adjacency_tables(each) for each in DIRECTIONS}
+        return {each: graph.create_adjacency_tables(each) for each in DIRECTIONS}
 
     @cached_property
     def tables(self) -> TransferTables:
@@ -119,24 +130,37 @@ class TransferSampler:
             TransferScale(*map(float, self.scale)),
         )
 
-    def sample_transfers(self, nodes: UInt32Array, seed: int) -> TransferSample:
+    def sample_transfers(self, nodes: UInt32Array) -> TransferSample:
         """Return the sampled transfers of `nodes`."""
-        outgoing, incoming = (self.select_transfers(nodes, each, seed) for each in DIRECTIONS)
+        outgoing, incoming = (self.select_transfers(nodes, each) for each in DIRECTIONS)
         sample = TransferSample(
             np.column_stack([outgoing.offsets, incoming.offsets + len(outgoing.transfers)]),
             encode_transfers([outgoing.transfers, incoming.transfers], self.scale),
             np.concatenate([outgoing.transfers.dst, incoming.transfers.src]),
         )
-        sort_by_time(sample)
+        sort_by_time(sample, view_read_only(self.graph.node_keys))
         return sample
 
-    def select_transfers(
-        self, nodes: UInt32Array, direction: Direction, seed: int
-    ) -> Neighborhoods:
-        """Return the sampled transfers of `nodes` in one `direction`, unencoded."""
-        if self.cutoff is None:
-            return select_transfers(self.graph, nodes, direction, seed)
-        return select_transfers_until(self.graph, nodes, direction, seed, self.cutoff)
+    def select_transfers(self, nodes: UInt32Array, direction: Direction) -> Neighborhoods:
+        """Return the sampled transfers of `nodes` in one `direction`, unencoded and unsorted."""
+        graph, cutoff = self.graph, np.inf if self.cutoff is None else float(self.cutoff)
+        nodes = np.require(nodes, np.uint32, ["C", "W"])
+        tables = self._adjacencies[direction], view_read_only(graph.node_keys)
+
+        def sample_chunk(start: int, stop: int) -> tuple[NDArray[np.int64], UInt32Array]:
+            offsets, rows = sample_by_content(nodes[start:stop], *tables, cutoff)
+            return np.diff(offsets), rows
+
+        chunks = run_in_parallel(sample_chunk, len(nodes) or 1, chunk_size=_CHUNK_NODE_COUNT)
+        counts, rows = map(np.concatenate, zip(*chunks, strict=True))
+        offsets, owners = np.append(0, counts.cumsum()), nodes.repeat(counts)
+        if self.cutoff is None or not graph.has_column("timestamp"):
+            return Neighborhoods(offsets, graph.read_owned_rows(rows, owners, direction, COLUMNS))
+        is_row = rows != NO_ROW
+        transfers = graph.read_owned_rows(rows * is_row, owners, direction, COLUMNS)
+        assert transfers.timestamp is not None
+        indices = np.flatnonzero(is_row & ~(transfers.timestamp > cutoff))
+        return Neighborhoods(indices.searchsorted(offsets), transfers.select_rows(indices))
 
 
 def sort_distinct(*arrays: UInt32Array) -> UInt32Array:
@@ -147,7 +171,7 @@ def sort_distinct(*arrays: UInt32Array) -> UInt32Array:
 
 @compile_kernel
 def sample_nodes(
-    tables: TransferTables, nodes: UInt32Array, seed: int, additions: Additions
+    tables: TransferTables, nodes: UInt32Array, additions: Additions
 ) -> TransferSample:
     """Return what `TransferSampler.sample_transfers` does without a cutoff, in one kernel.
 
@@ -155,57 +179,60 @@ def sample_nodes(
     """
     offsets, end = np.empty((len(nodes) + 1, 2), np.int64), 0
     codes = np.empty(2 * FANOUT * len(nodes), np.uint32)
-    partners, keys = np.empty_like(codes), np.zeros(len(nodes), np.uint64)
-    degrees, hubs = np.empty(len(nodes), np.uint32), np.empty(len(nodes), np.int64)
+    partners = np.empty_like(codes)
     for side in range(2):
-        segments, removal, scan_cache = tables.adjacencies[side]
-        ranges, removed_ranges = find_ranges(nodes, segments), find_ranges(nodes, removal)
-        stored_degrees = sum_ranges(ranges, removed_ranges)
-        hub_count = 0
-        for index, node in enumerate(nodes):
-            is_added = len(additions.partners) > 0 and additions.partners[index, side] != NO_NODE
-            degrees[index] = stored_degrees[index] + is_added
-            if degrees[index] > FANOUT:
-                keys[index], hubs[hub_count] = tables.node_keys[node], index
-                hub_count += 1
-        bounds, positions = select_positions(degrees, keys, seed)
-        if hub_count:
-            newest = find_newest(nodes[hubs[:hub_count]], segments, removal, scan_cache)
-            for rank, hub in enumerate(hubs[:hub_count]):
-                is_added = degrees[hub] > stored_degrees[hub]
-                if is_added and additions.timestamps[hub] >= newest.times[rank, -1]:
-                    newest.positions[rank, -1] = -1
-            replace_positions(bounds[hubs[:hub_count]], newest, positions)
-        stored_bounds, count = bounds.copy(), len(positions)
-        for index in range(len(additions.partners)):  # Removes the positions of the additions.
-            size = bounds[index + 1] - bounds[index] - (degrees[index] - stored_degrees[index])
-            stored_bounds[index + 1] = stored_bounds[index] + size
-            for lane in range(size):
-                positions[stored_bounds[index] + lane] = positions[bounds[index] + lane]
-        rows = positions[: stored_bounds[-1]]
-        convert_positions(stored_bounds, ranges, removed_ranges, segments, removal, rows)
-        amounts, times = np.full(count, np.nan, np.float32), np.full(count, np.nan)
-        others = partners[end : end + count]
+        bounds, rows = sample_by_content(nodes, tables.adjacencies[side], tables.node_keys, np.inf)
+        if len(additions.partners):
+            bounds, rows, targets = _reserve_additions(bounds, rows, additions.partners[:, side])
+        amounts, times = np.full(len(rows), np.nan, np.float32), np.full(len(rows), np.nan)
+        others = partners[end : end + len(rows)]
         gather_rows(rows, tables.partners[side][0], tables.partners[side][1], others)
         gather_rows(rows, tables.amounts[0], tables.amounts[1], amounts)
         gather_rows(rows, tables.timestamps[0], tables.timestamps[1], times)
-        for index in range(len(additions.partners) - 1, -1, -1):  # Inserts the additions.
-            for target in range(bounds[index + 1] - 1, bounds[index] - 1, -1):
-                source = target - bounds[index] + stored_bounds[index]
-                if source < stored_bounds[index + 1]:
-                    others[target], amounts[target] = others[source], amounts[source]
-                    times[target] = times[source]
-                else:
-                    others[target] = additions.partners[index, side]
-                    amounts[target] = additions.amounts[index]
-                    times[target] = additions.timestamps[index]
+        for index in range(len(additions.partners)):
+            if additions.partners[index, side] == NO_NODE:
+                continue
+            target, amount, time = (
+                targets[index],
+                additions.amounts[index],
+                additions.timestamps[index],
+            )
+            if target == bounds[index + 1]:
+                own = slice(bounds[index], target)
+                target = bounds[index] + find_displaced(
+                    tables.node_keys[nodes[index]],
+                    np.append(tables.node_keys[others[own]], additions.partner_keys[index, side]),
+                    np.append(amounts[own], amount),
+                    np.append(times[own], time),
+                )
+            if target < bounds[index + 1]:
+                others[target] = additions.partners[index, side]
+                amounts[target], times[target] = amount, time
         encode_columns(amounts, times, tables.scale, codes[end:])
         for index, bound in enumerate(bounds):
             offsets[index, side] = end + bound
-        end += count
+        end += len(rows)
     sample = TransferSample(offsets, codes[:end], partners[:end])
-    sort_by_time(sample)
+    sort_by_time(sample, tables.node_keys)
     return sample
+
+
+@compile_kernel
+def _reserve_additions(
+    offsets: NDArray[np.int64], rows: UInt32Array, partners: UInt32Array
+) -> tuple[NDArray[np.int64], UInt32Array, NDArray[np.int64]]:
+    """Append row 0 to each sample that has one of `partners` and is not full.
+
+    Return the new offsets and rows, and where each node's stored rows end in those.
+    """
+    bounds, ends = np.zeros_like(offsets), np.empty(len(partners), np.int64)
+    extended = np.zeros(len(rows) + len(partners), np.uint32)
+    for index, partner in enumerate(partners):
+        count = offsets[index + 1] - offsets[index]
+        store(extended, bounds[index], load(rows, offsets[index], count), count)
+        ends[index] = bounds[index] + count
+        bounds[index + 1] = ends[index] + (partner != NO_NODE and count < FANOUT)
+    return bounds, extended[: bounds[-1]], ends
 
 
 @compile_kernel
@@ -222,20 +249,34 @@ def get_transfer_range(sample: TransferSample, segment: int) -> tuple[int, int]:
 
 
 @compile_kernel
-def sort_by_time(sample: TransferSample) -> None:
-    """Sort each segment, stably. Files are usually in time order already."""
+def sort_by_time(sample: TransferSample, node_keys: UInt64Array) -> None:
+    """Sort each segment by time, then by amount, then by the partner's key.
+
+    A partner beyond `node_keys` is last. Files are usually in time order already.
+    """
+    lanes, keys = get_lane_indices(), np.zeros(FANOUT, np.uint32)
     for segment in range(2 * len(sample.offsets) - 2):
         start, count = get_transfer_range(sample, segment)
-        codes = load(sample.codes, start, count)
-        times = codes >> AMOUNT_BIT_COUNT
-        next_times = load(sample.codes, start + 1, count - 1) >> AMOUNT_BIT_COUNT
-        if count_true_lanes((next_times < times) & (get_lane_indices() < count - 1)):
-            partners = load(sample.partners, start, count)
-            keys = times * FANOUT + get_lane_indices()
+        codes = load(sample.codes, start, count) + _MIN_INT32  # Vectors compare as signed.
+        next_codes = load(sample.codes, start + 1, count - 1) + _MIN_INT32
+        if count_true_lanes((next_codes <= codes) & (lanes < count - 1)) == 0:
+            continue
+        partners, is_used = load(sample.partners, start, count), lanes < count
+        for lane in range(count):
+            keys[lane] = count_true_lanes((codes < codes[lane]) & is_used)
+        ranks = load(keys, 0)
+        if reduce_sum(where(is_used, ranks, 0)) < count * (count - 1) // 2:  # Codes are equal.
             for lane in range(count):
-                rank = count_true_lanes((keys < keys[lane]) & (get_lane_indices() < count))
-                sample.codes[start + rank] = codes[lane]
-                sample.partners[start + rank] = partners[lane]
+                partner = sample.partners[start + lane]
+                key = node_keys[partner] if partner < len(node_keys) else ~np.uint64(0)
+                keys[lane] = np.int64(keys[lane]) << 26 | np.int64(key >> np.uint64(38))
+            ranks = load(keys, 0)
+            for lane in range(count):
+                is_before = (ranks < ranks[lane]) | ((ranks == ranks[lane]) & (lanes < lane))
+                keys[lane] = count_true_lanes(is_before & is_used)
+        for lane in range(count):
+            sample.codes[start + keys[lane]] = codes[lane] - _MIN_INT32
+            sample.partners[start + keys[lane]] = partners[lane]
 
 
 @compile_kernel
