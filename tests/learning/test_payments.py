@@ -54,7 +54,8 @@ def test_each_payment_of_a_batch_scores_as_if_it_alone_were_appended(architectur
         )
         exact = Predictor(appended, parameters, model, calibration=calibration)
         np.testing.assert_allclose([probabilities], exact.predict_probabilities(row[None]), 1e-5)
-    assert (np.abs(actual / predictor.predict_probabilities(rows) - 1)[:, 1] > 2e-5).all()
+    is_changed = np.abs(actual / predictor.predict_probabilities(rows) - 1)[:, 1] > 2e-5
+    assert is_changed[rows > 2].all()  # A hub samples a late or undated payment only by chance.
 
 
 def test_a_partner_table_changes_no_bit_of_a_score_and_is_skipped_without_memory(monkeypatch):

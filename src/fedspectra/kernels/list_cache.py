@@ -19,13 +19,13 @@ def create_list_cache(slot_count: int, list_length: int) -> UInt32Array:
 
 
 @compile_inline_kernel
-def find_list(cache: UInt32Array, slot: int) -> int:
+def find_list(cache: UInt32Array, slot: np.int64) -> int:
     """Return the offset in `cache` of the list of `slot`, or 0 if it has none."""
     return int(np.int64(load_acquire(cache, (1 + slot,))))
 
 
 @compile_inline_kernel
-def store_list(cache: UInt32Array, slot: int, words: UInt32Array) -> None:
+def store_list(cache: UInt32Array, slot: np.int64, words: UInt32Array) -> None:
     """Make `words` the list of `slot`, unless repeated stores to a slot have filled `cache`."""
     if load_acquire(cache, (0,)) < len(cache):
         offset = np.int64(fetch_and_add(cache, (0,), np.uint32(len(words))))

@@ -11,8 +11,11 @@ from fedspectra.learning import create_initial_parameters
 from fedspectra.learning.inference import Predictor, estimate_calibration
 from fedspectra.learning.inputs.sampling import (
     DIRECTIONS,
+    NO_NODE,
+    Additions,
     TransferSampler,
     estimate_transfer_scale,
+    sample_nodes,
 )
 from fedspectra.learning.inputs.selection import FANOUT
 from fedspectra.learning.inputs.transfer_codes import TransferScale
@@ -20,6 +23,7 @@ from fedspectra.tables import BankSource
 from tests.support.learning.small_banks import MODEL, create_frames
 
 NEWEST_COUNT = 8
+SCALE = TransferScale(1.0, 0.0, 12_000.0)
 
 
 def build_accounts_graph(transfers, account_count=60):
@@ -28,7 +32,7 @@ def build_accounts_graph(transfers, account_count=60):
 
 def list_samples(graph, cutoff=None):
     """Return the codes and the partners' keys of each account's sample, in the model's order."""
-    sampler = TransferSampler(graph, TransferScale(1.0, 0.0, 12_000.0), cutoff)
+    sampler = TransferSampler(graph, SCALE, cutoff)
     sample = sampler.sample_transfers(graph.account_nodes)
     return sample.offsets.tolist(), sample.codes.tolist(), graph.node_keys[sample.partners].tolist()
 
@@ -62,6 +66,45 @@ def test_earlier_transfers_are_sampled_uniformly(degree):
 def test_copies_of_one_transfer_do_not_displace_other_transfers():
     times = np.append(np.arange(20.0), np.full(1000, 20.0))
     assert (sample_times(times, 50) == [*range(20), *[20] * 12]).all()
+
+
+def test_largest_transfers_of_the_latest_date_are_sampled():
+    amounts = np.arange(2000.0)
+    transfers = pl.DataFrame({"src": 0, "dst": 1, "amount": amounts, "timestamp": amounts < 1000})
+    graph = build_accounts_graph(transfers.cast({"timestamp": pl.Float64}))
+    found = TransferSampler(graph, SCALE).select_transfers(graph.account_nodes, "incoming")
+    assert {*range(1000 - NEWEST_COUNT, 1000)} <= {*found.transfers.amount}
+
+
+@pytest.mark.parametrize("value_count", [1, 3, 10_000])
+@pytest.mark.parametrize("undated_share", [0, 0.9, 1])
+def test_addition_is_sampled_as_if_it_were_stored(value_count, undated_share):
+    generator, degrees = np.random.default_rng(0), np.tile([0, 31, 32, 33, 60, 300], 10)
+    payees = np.append(np.arange(60).repeat(degrees), np.arange(60))
+    payers, amounts, times = generator.integers(value_count, size=(3, len(payees))) % [
+        [60],
+        [999],
+        [999],
+    ]
+    times = np.where(generator.random(len(times)) < undated_share, np.nan, times)
+    transfers = pl.DataFrame(
+        {"src": payers + 60, "dst": payees, "amount": amounts + 1.0, "timestamp": times},
+        nan_to_null=True,
+    )
+    graph, whole = (build_accounts_graph(each, 120) for each in (transfers[:-60], transfers))
+    partners = np.column_stack(
+        [np.full(60, NO_NODE, np.uint32), graph.account_nodes[payers[-60:] + 60]]
+    )
+    keys = graph.node_keys[partners[:, [1, 1]]].copy()
+    additions = Additions(partners, keys, np.float32(amounts[-60:] + 1), times[-60:])
+
+    actual = sample_nodes(
+        TransferSampler(graph, SCALE).tables, graph.account_nodes[:60].copy(), additions
+    )
+
+    expected = TransferSampler(whole, SCALE).sample_transfers(whole.account_nodes[:60])
+    np.testing.assert_equal(actual[:2], expected[:2])
+    np.testing.assert_equal(graph.node_keys[actual.partners], whole.node_keys[expected.partners])
 
 
 @pytest.mark.parametrize("columns", [["amount", "timestamp"], ["amount"], ["timestamp"], []])
@@ -142,6 +185,6 @@ def test_later_snapshot_reuses_the_hashes_of_a_hub(tmp_path):
         graph = store.ingest(source)
         caches = [graph.storage.build_adjacency(each).segments[0].hash_cache for each in DIRECTIONS]
         used_counts.append([cache[0] for cache in caches])
-        list_samples(graph)
+        TransferSampler(graph, SCALE).sample_hubs()
         used_counts.append([cache[0] for cache in caches])
     assert used_counts[0] < used_counts[1] == used_counts[2] == used_counts[3]

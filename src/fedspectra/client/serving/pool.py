@@ -122,6 +122,7 @@ class ScoringPool:
 
 def _warm_up_predictor(predictor: PaymentPredictor, pipes: _Pipes) -> None:
     """Build the indexes and load the kernels, which no request should wait for."""
+    predictor.predictor.builder.sampler.sample_hubs()
     if predictor.weights:
         _run_kernel(predictor, pipes)
     else:

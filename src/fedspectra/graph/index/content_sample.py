@@ -11,7 +11,7 @@ from weakref import WeakValueDictionary
 
 import numpy as np
 
-from fedspectra.arrays import Float64Array, Int64Array, UInt32Array, UInt64Array
+from fedspectra.arrays import Float32Array, Float64Array, Int64Array, UInt32Array, UInt64Array
 from fedspectra.graph.index.newest import TIME_BLOCK_BITS
 from fedspectra.graph.index.ranking import (
     COPY_INCREMENT,
@@ -20,6 +20,7 @@ from fedspectra.graph.index.ranking import (
     SAMPLE_SIZE,
     Ranking,
     clear_ranking,
+    compute_tie_rank,
     count_newest,
     create_ranking,
     hash_transfer,
@@ -42,7 +43,7 @@ from fedspectra.graph.index.selection import (
 from fedspectra.kernels import simd
 from fedspectra.kernels.compilation import compile_inline_kernel, compile_kernel
 from fedspectra.kernels.list_cache import create_list_cache, find_list, store_list
-from fedspectra.kernels.memory import prefetch, view_words
+from fedspectra.kernels.memory import prefetch, prefetch_far, view_words
 
 _MIN_CACHED_DEGREE = 128
 _LISTED_COUNT = 64
@@ -66,6 +67,7 @@ class _Chunk(NamedTuple):
     entries: UInt32Array
     rows: UInt32Array
     times: Float64Array
+    amounts: Float32Array
     hashes: UInt64Array
 
 
@@ -120,7 +122,8 @@ def sample_by_content(
 
     ranking, listed = create_ranking(SAMPLE_SIZE), create_ranking(_LISTED_COUNT + 1)
     words, own_ranges = np.empty((2, _CHUNK_SIZE), np.uint32), np.empty((len(ranges), 3), np.int64)
-    chunk = _Chunk(words[0], words[1], np.empty(_CHUNK_SIZE), np.empty(_CHUNK_SIZE, np.uint64))
+    times, hashes = np.empty(_CHUNK_SIZE), np.empty(_CHUNK_SIZE, np.uint64)
+    chunk = _Chunk(words[0], words[1], times, np.empty(_CHUNK_SIZE, np.float32), hashes)
     kept_counts = view_words(removal.arrays[0, ROWS]) if len(removed_ranges) else rows[:0]
     for index in hubs[:hub_count]:
         # The sum of a node's range starts exceeds that of any lower node by at least the lower
@@ -153,6 +156,8 @@ def sample_by_content(
 def _rank_transfers(query: _Query, ranking: Ranking, listed: Ranking, chunk: _Chunk) -> None:
     """Fill `ranking` with the sample of `query`. `listed` and `chunk` are scratch space."""
     clear_ranking(ranking, 0)
+    for segment in range(len(query.ranges)):
+        _prefetch_short_range(query, segment)
     for segment in range(len(query.ranges) - 1, -1, -1):
         _offer_newest_rows(query, segment, ranking, chunk)
     newest_count = count_newest(ranking)
@@ -174,6 +179,19 @@ def _rank_transfers(query: _Query, ranking: Ranking, listed: Ranking, chunk: _Ch
 
 
 @compile_inline_kernel
+def _prefetch_short_range(query: _Query, segment: int) -> None:
+    """Start loading the node's transfers in `segment`, if all of them will be read."""
+    start, stop = query.ranges[segment, 0], query.ranges[segment, 1]
+    arrays = query.segments.arrays[segment]
+    rows, times = view_words(arrays[ROWS]), view_words(arrays[TIMES]).view(np.float64)
+    partners, amounts = view_words(arrays[PARTNERS]), view_words(arrays[AMOUNTS])
+    for entry in range(start, stop if stop - start < _MIN_CACHED_DEGREE else start):
+        prefetch_far(partners, rows[entry])
+        prefetch_far(amounts, rows[entry])
+        prefetch_far(times, rows[entry])
+
+
+@compile_inline_kernel
 def _offer_newest_rows(query: _Query, segment: int, ranking: Ranking, chunk: _Chunk) -> None:
     start, stop, size = query.ranges[segment, 0], query.ranges[segment, 1], NEWEST_COUNT
     rows = view_words(query.segments.arrays[segment, ROWS])
@@ -189,7 +207,8 @@ def _offer_newest_rows(query: _Query, segment: int, ranking: Ranking, chunk: _Ch
             count += ranking.times[-1] <= time <= query.cutoff
         _hash_chunk(query, segment, chunk, count)
         for index in range(count - 1, -1, -1):
-            time, rank = chunk.times[index], chunk.hashes[index]
+            time = chunk.times[index]
+            rank = compute_tie_rank(chunk.amounts[index], chunk.hashes[index])
             is_candidate = is_newer(ranking, NEWEST_COUNT - 1, time, rank)
             if is_candidate and not _is_hidden(query, segment, chunk.entries[index]):
                 row = chunk.rows[index] + query.segments.first_rows[segment]
@@ -284,15 +303,15 @@ def _read_entries(query: _Query, segment: int, chunk: _Chunk, count: int) -> Non
 
 @compile_inline_kernel
 def _hash_chunk(query: _Query, segment: int, chunk: _Chunk, count: int) -> None:
-    """Write the hashes of the first `count` rows of `chunk`. The loops' loads overlap."""
+    """Write the amounts and hashes of the first `count` rows of `chunk`. The loops' loads overlap."""
     partners = view_words(query.segments.arrays[segment, PARTNERS])
     amounts = view_words(query.segments.arrays[segment, AMOUNTS]).view(np.float32)
     for index in range(count):
         prefetch(partners, chunk.rows[index])
-        prefetch(amounts, chunk.rows[index] if len(amounts) else np.uint32(0))
+        prefetch(amounts, chunk.rows[index])
     for index in range(count):
         chunk.hashes[index] = query.node_keys[partners[chunk.rows[index]]]
     for index in range(count):
         amount = amounts[chunk.rows[index]] if len(amounts) else np.float32(np.nan)
-        key = chunk.hashes[index]
+        chunk.amounts[index], key = amount, chunk.hashes[index]
         chunk.hashes[index] = hash_transfer(query.key, key, amount, chunk.times[index])

@@ -1,9 +1,9 @@
 """The rule that chooses a node's sample from its transfers' content (journal/transfer-sample.md).
 
-The sample is the `NEWEST_COUNT` latest transfers, of which the lower hash wins a tie, and then the
-lowest hashes of the others. The n-th copy of a transfer ranks after all earlier copies of any, so
-that one repeated transfer cannot fill a sample. The order of the offers does not matter, and
-sampling a sample with one more transfer equals sampling all transfers with that one.
+The sample is the `NEWEST_COUNT` latest transfers, and the lowest hashes of the others. Of equal
+times, the larger amount counts as later. The n-th copy of a transfer ranks after all earlier copies
+of any, so that one repeated transfer cannot fill a sample. The order of the offers does not matter,
+and sampling a sample with one more transfer equals sampling all transfers with that one.
 """
 
 from typing import NamedTuple
@@ -29,7 +29,7 @@ class Ranking(NamedTuple):
     times: Float64Array
     """Of the newest ones, descending, and -inf where there is none."""
     ranks: UInt64Array
-    """A hash, plus `COPY_INCREMENT` for each earlier copy after the newest ones; or `NO_RANK`."""
+    """`compute_tie_rank`, and then a hash plus `COPY_INCREMENT` per earlier copy; or `NO_RANK`."""
     rows: UInt32Array
 
 
@@ -59,6 +59,13 @@ def hash_transfer(
     amount_bits = np.float64(np.inf if np.isnan(amount) else amount + 0.0).view(np.uint64)
     bits = mix_bits(mix_bits(own_key ^ time_bits) + amount_bits)
     return mix_bits(bits ^ partner_key) >> _COPY_BIT_COUNT
+
+
+@compile_inline_kernel
+def compute_tie_rank(amount: np.float32, transfer_hash: np.uint64) -> np.uint64:
+    """Return the rank among transfers of one time: by descending size, and then by hash."""
+    size_bits = np.float32(0 if np.isnan(amount) else abs(amount)).view(np.uint32)
+    return np.uint64(0x7FFFFFFF - size_bits) << np.uint64(33) | transfer_hash & np.uint64(2**33 - 1)
 
 
 @compile_inline_kernel
@@ -121,7 +128,7 @@ def find_displaced(
     ranking, ranks = create_ranking(SAMPLE_SIZE), np.empty(len(times), np.uint64)
     for index in range(len(times)):
         ranks[index] = hash_transfer(own_key, partner_keys[index], amounts[index], times[index])
-        offer_newest(ranking, times[index], ranks[index], index)
+        offer_newest(ranking, times[index], compute_tie_rank(amounts[index], ranks[index]), index)
     newest_count = count_newest(ranking)
     for index in range(len(times)):
         offer_other(ranking, newest_count, ranks[index], index, COPY_INCREMENT)

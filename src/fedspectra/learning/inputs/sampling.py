@@ -42,7 +42,8 @@ DIRECTIONS: tuple[Direction, ...] = ("outgoing", "incoming")
 NO_NODE = 0xFFFFFFFF
 _MIN_INT32 = -(2**31)
 _CALIBRATION_ACCOUNT_COUNT = 1024
-_CHUNK_NODE_COUNT = 1 << 12
+_CHUNK_NODE_COUNT, _CHUNK_HUB_COUNT = 1 << 12, 16
+_MIN_HUB_DEGREE = 4096
 
 
 class TransferSample(NamedTuple):
@@ -130,6 +131,14 @@ class TransferSampler:
             TransferScale(*map(float, self.scale)),
         )
 
+    def sample_hubs(self) -> None:
+        """Fill the caches of the nodes whose first sample may read thousands of rows."""
+        for direction, degrees in zip(
+            DIRECTIONS, (self.graph.out_degree, self.graph.in_degree), strict=True
+        ):
+            hubs = np.flatnonzero(degrees >= _MIN_HUB_DEGREE).astype(np.uint32)
+            self._sample_rows(hubs, direction, _CHUNK_HUB_COUNT)
+
     def sample_transfers(self, nodes: UInt32Array) -> TransferSample:
         """Return the sampled transfers of `nodes`."""
         outgoing, incoming = (self.select_transfers(nodes, each) for each in DIRECTIONS)
@@ -143,24 +152,31 @@ class TransferSampler:
 
     def select_transfers(self, nodes: UInt32Array, direction: Direction) -> Neighborhoods:
         """Return the sampled transfers of `nodes` in one `direction`, unencoded and unsorted."""
-        graph, cutoff = self.graph, np.inf if self.cutoff is None else float(self.cutoff)
-        nodes = np.require(nodes, np.uint32, ["C", "W"])
-        tables = self._adjacencies[direction], view_read_only(graph.node_keys)
-
-        def sample_chunk(start: int, stop: int) -> tuple[NDArray[np.int64], UInt32Array]:
-            offsets, rows = sample_by_content(nodes[start:stop], *tables, cutoff)
-            return np.diff(offsets), rows
-
-        chunks = run_in_parallel(sample_chunk, len(nodes) or 1, chunk_size=_CHUNK_NODE_COUNT)
-        counts, rows = map(np.concatenate, zip(*chunks, strict=True))
+        graph, nodes = self.graph, np.require(nodes, np.uint32, ["C", "W"])
+        counts, rows = self._sample_rows(nodes, direction, _CHUNK_NODE_COUNT)
         offsets, owners = np.append(0, counts.cumsum()), nodes.repeat(counts)
         if self.cutoff is None or not graph.has_column("timestamp"):
             return Neighborhoods(offsets, graph.read_owned_rows(rows, owners, direction, COLUMNS))
         is_row = rows != NO_ROW
         transfers = graph.read_owned_rows(rows * is_row, owners, direction, COLUMNS)
         assert transfers.timestamp is not None
-        indices = np.flatnonzero(is_row & ~(transfers.timestamp > cutoff))
+        indices = np.flatnonzero(is_row & ~(transfers.timestamp > self.cutoff))
         return Neighborhoods(indices.searchsorted(offsets), transfers.select_rows(indices))
+
+    def _sample_rows(
+        self, nodes: UInt32Array, direction: Direction, chunk_size: int
+    ) -> tuple[NDArray[np.int64], UInt32Array]:
+        """Return the rows of `sample_by_content`, after the number of them for each of `nodes`."""
+        tables = self._adjacencies[direction], view_read_only(self.graph.node_keys)
+        cutoff = np.inf if self.cutoff is None else float(self.cutoff)
+
+        def sample_chunk(start: int, stop: int) -> tuple[NDArray[np.int64], UInt32Array]:
+            offsets, rows = sample_by_content(nodes[start:stop], *tables, cutoff)
+            return np.diff(offsets), rows
+
+        chunks = run_in_parallel(sample_chunk, len(nodes) or 1, chunk_size=chunk_size)
+        counts, rows = map(np.concatenate, zip(*chunks, strict=True))
+        return counts, rows
 
 
 def sort_distinct(*arrays: UInt32Array) -> UInt32Array:
