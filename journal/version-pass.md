@@ -101,5 +101,5 @@ and the statistics and the merging of partners 23%. Fewer reads need a store in 
 
 This machine's host takes freed pages back, so zeroing the 4.5 GB of a pass at 10M took 5 to 12 CPU-seconds. Keeping them between passes would avoid that, but take them from the page cache for good.
 
-The two known wrong answers have other causes. The [order of the rows](transfer-sample.md#still-open-the-order-of-the-rows-changes-scores) decides the sample, which this work left as it was. And `serve`'s kept
+The two known wrong answers have other causes. The [order of the rows](transfer-sample.md#a-sample-by-content) decides the sample, which this work left as it was. And `serve`'s kept
 messages [lack the scored payment](kept-messages.md#changes-two-hops-away), which only [encoding all of its partners again](bugs/kept-messages-miss-their-bound.md) removes.

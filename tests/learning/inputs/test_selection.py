@@ -81,11 +81,8 @@ def test_largest_transfers_of_the_latest_date_are_sampled():
 def test_addition_is_sampled_as_if_it_were_stored(value_count, undated_share):
     generator, degrees = np.random.default_rng(0), np.tile([0, 31, 32, 33, 60, 300], 10)
     payees = np.append(np.arange(60).repeat(degrees), np.arange(60))
-    payers, amounts, times = generator.integers(value_count, size=(3, len(payees))) % [
-        [60],
-        [999],
-        [999],
-    ]
+    values = generator.integers(value_count, size=(3, len(payees)))
+    payers, amounts, times = values[0] % 60, values[1] % 999, values[2] % 999
     times = np.where(generator.random(len(times)) < undated_share, np.nan, times)
     transfers = pl.DataFrame(
         {"src": payers + 60, "dst": payees, "amount": amounts + 1.0, "timestamp": times},
@@ -136,7 +133,8 @@ def create_unordered_part(generator, index):
     }
     src, dst = (generator.random((2, count)) ** 4 * 60).astype(int)
     times = pl.Series(times[generator.choice([*times])].copy(), nan_to_null=True)
-    return pl.DataFrame({"src": src, "dst": dst, "timestamp": times})
+    amounts = generator.integers(generator.choice([1, 3, 999]), size=count) + 1.0
+    return pl.DataFrame({"src": src, "dst": dst, "amount": amounts, "timestamp": times})
 
 
 def rebuild_shuffled(graph, cutoff):
@@ -144,7 +142,7 @@ def rebuild_shuffled(graph, cutoff):
     chunks = [
         pl.DataFrame(
             {"src": graph.account_rows[each.src], "dst": graph.account_rows[each.dst]}
-        ).with_columns(timestamp=pl.Series(each.timestamp, nan_to_null=True))
+        ).with_columns(amount=each.amount, timestamp=pl.Series(each.timestamp, nan_to_null=True))
         for each in graph.iter_transfers()
     ]
     transfers = pl.concat(chunks).filter((pl.col("timestamp") <= cutoff).fill_null(True))
@@ -160,6 +158,9 @@ def test_sample_is_that_of_a_new_graph_after_any_history_of_the_store(tmp_path, 
     for index in range(7):
         create_unordered_part(generator, index).write_parquet(source.transfers / f"{index}.parquet")
         (source.transfers / f"{index - 4}.parquet").unlink(missing_ok=True)
+        if index in (2, 5):  # A correction keeps the endpoints, and changes every hash.
+            part = pl.read_parquet(path := source.transfers / f"{index - 1}.parquet")
+            part.with_columns(pl.col("amount") * 2).write_parquet(path)
         graph = store.ingest(source)
         rows = np.flatnonzero(generator.random(graph.row_count) < generator.choice([0.1, 0.8]))
         overlay = Overlay(rows, graph.read_transfers(rows[: generator.integers(400)]))
@@ -168,9 +169,8 @@ def test_sample_is_that_of_a_new_graph_after_any_history_of_the_store(tmp_path, 
         for version in (graph, graph.with_overlay(overlay), store.get_latest()):
             expected = list_samples(rebuild_shuffled(version, np.inf))
             assert list_samples(version, cutoff) == list_samples(rebuild_shuffled(version, cutoff))
-            assert (
-                list_samples(version) == list_samples(version) == expected
-            )  # Also from the cache.
+            assert list_samples(version) == expected
+            assert list_samples(version) == expected  # From the cache.
 
 
 def test_later_snapshot_reuses_the_hashes_of_a_hub(tmp_path):

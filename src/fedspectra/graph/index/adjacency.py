@@ -1,6 +1,6 @@
 """The rows of each node in one direction, across a snapshot's segments and its overlay.
 
-A node's rows form one ascending list, however they are stored. Gathering and sampling choose
+A node's rows form one ascending list, however they are stored. Gathering and `select_rows` choose
 positions in that list, so their results do not depend on the history of appends and compactions.
 """
 

@@ -303,7 +303,7 @@ def _read_entries(query: _Query, segment: int, chunk: _Chunk, count: int) -> Non
 
 @compile_inline_kernel
 def _hash_chunk(query: _Query, segment: int, chunk: _Chunk, count: int) -> None:
-    """Write the amounts and hashes of the first `count` rows of `chunk`. The loops' loads overlap."""
+    """Write the amounts and hashes of `count` rows of `chunk`. Separate loops overlap loads."""
     partners = view_words(query.segments.arrays[segment, PARTNERS])
     amounts = view_words(query.segments.arrays[segment, AMOUNTS]).view(np.float32)
     for index in range(count):
