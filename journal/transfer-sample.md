@@ -5,7 +5,7 @@
 The sample was uniform, so a busy payee's score usually could not see its newest payment. Floyd's algorithm also drew a
 wholly new sample whenever the degree changed, so a payment moved a hub's score by resampling and not by its content.
 
-## Design
+## Design of release 0.4
 
 The last K positions, plus a reservoir sample of the others (Li's Algorithm L, seeded by the node key). One more transfer
 replaces at most one. An expiry still shifts the positions and resamples; hashing rows would fix that, at a cost in
@@ -41,10 +41,9 @@ both before and after; quality with shuffled files was not measured.
 
 Not built: keeping the largest amounts. A thousand small transfers still dilute a short history, as they did in 0.3.
 
-## Still open: the order of the rows changes scores
+## A sample by content
 
-`serving/reordered_rows_change_scores`, found by a model testing release 0.4. The sample is one of positions, so a rewrite in another order resamples every account with over 32 transfers in a direction.
-No option is built yet.
+`serving/reordered_rows_change_scores`, found by a model testing release 0.4. The sample was one of positions, so a rewrite in another order resampled every account with over 32 transfers in a direction.
 
 | Option | Obstacle |
 |---|---|
@@ -52,4 +51,13 @@ No option is built yet.
 | Take positions in time order | It keeps the sample of ordered files. But ties need a second key, and one late row makes a hub sort all of its rows in each snapshot |
 | The newest 8, and the 24 lowest hashes of time, amount and partner | It also stops an expiry from resampling. It reads every row of a node: 1.54 times the sampled rows for a part of the live-score benchmark at 600,000 accounts, and far more with real hubs. So each segment must store its hubs' lowest hashes, with a scan where an overlay or an expiry hides them |
 
-The last is the one to try. It changes `select_positions`, `sample_nodes` and the cutoff's sample, and needs the table above measured again.
+The last was built (`graph/index/ranking.py`, `content_sample.py`):
+
+- Of equal timestamps the larger amount is the newer, so a bank with dates only sees a hub's largest payments of the day.
+- The n-th copy of a transfer ranks after the earlier copies of all others. Otherwise one repeated transfer could fill a sample.
+- Equal codes are sorted by the partner's key, since the statistics depend on their order. That affects small accounts too.
+- The hubs' 64 lowest hashes are not stored, but cached in memory per segment, from 128 rows. So the store's format is unchanged, and each process reads a hub once.
+  `serve` reads those of 4,096 rows or more before it uses a state.
+- Training has no seed for the sample any more, and a cutoff's sample is exactly that of the earlier graph.
+
+Given up: a late or undated payment of a hub was among the last 8 rows, and is now sampled by chance. No rule of the content alone can tell that it came last.
