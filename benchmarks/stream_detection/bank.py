@@ -48,7 +48,10 @@ class ReplayedBank:
             self._signature_fields = {"scores": scores, "snapshot_id": str(step)}
         # Most steps of a small bank have no rows, and so the same timeline.
         if self._is_reconciled and (step <= 1 or self._stops[step] > self._stops[step - 1]):
-            self.timeline = build_timeline(self.snapshot, self.timeline, contribution.feed)
+            lateness = self.feed.schedule.allowed_lateness
+            self.timeline = build_timeline(
+                self.snapshot, self.timeline, contribution.feed, lateness
+            )
         return msgspec.structs.replace(contribution, **self._signature_fields)
 
 

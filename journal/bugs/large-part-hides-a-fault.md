@@ -9,7 +9,7 @@ Found by a model in the run at [the limits](../limits-at-400-banks.md#what-broke
 - **Fix.** `surges.py` tests whether both banks of each pair have the same rows. A fault of either bank moves the pair's two directions alike, so the test uses their difference. A surge's marks
   do not count, and its volume says nothing. It counts for 2.5 usual slots, so a late file still opens no incident.
 - **Matching** still takes a bulk posting's rows only after 3 hours, because direct debits can precede their debits. It alarmed with the same part with and without the large one.
-- **Open.** The slots do not show a fault of a surge alone. A weight that doubled with each later slot did, but [flagged healthy banks](late-file-of-a-surge-flags-banks.md). The measurements below had it.
+- **Fixed [later](fault-of-one-surge-is-missed.md).** The slots did not show a fault of a surge alone. A weight that doubled with each later slot did, but [flagged healthy banks](late-file-of-a-surge-flags-banks.md). The measurements below had it.
 - **Test.** `tests/reconciliation/test_surges.py`.
 
 ## Measurements

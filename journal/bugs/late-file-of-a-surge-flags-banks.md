@@ -6,7 +6,7 @@ Found by a model that tested [the fix for large parts](large-part-hides-a-fault.
   In the tests' network, such files at 5 or more of 10 banks flagged the prompt ones for phantoms.
 - **Cause.** A surge's weight doubled with each later slot, until it opened an incident alone.
 - **Fix.** The weight stays at 2.5 usual slots.
-- **Cost.** The slots again miss a fault that is confined to one surge, which is an expected failure. One that also affects an ordinary slot is still flagged with the surge.
+- **Cost.** The slots again missed [a fault that is confined to one surge](fault-of-one-surge-is-missed.md). One that also affects an ordinary slot is still flagged with the surge.
 - **What failed.** Doubling only for an excess left the phantoms of the prompt banks.
-- **Open.** Late files in two consecutive slots flag a bank that has had none before, in a surge as in ordinary slots. The counts do not know `allowed_lateness`.
+- **Open.** Late files in two consecutive slots flag a bank that has had none before, in a surge as in ordinary slots. That remains [without a declared `allowed_lateness`](two-late-files-flag-a-bank.md).
 - **Test.** `test_surge_with_late_files_opens_no_incident`.

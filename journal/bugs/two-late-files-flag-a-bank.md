@@ -1,9 +1,18 @@
 # Late files in two consecutive slots flag a healthy bank
 
-Open. Found by a model that fixed [a late file of a surge](late-file-of-a-surge-flags-banks.md). Seen in one process only.
+Fixed for a bank that declares `allowed_lateness`, and open without it. Found by a model that fixed [a late file of a surge](late-file-of-a-surge-flags-banks.md). Seen in one process only.
 
-**Symptom.** A quarter of a bank's rows of two consecutive slots arrives at most 15 minutes late, within the default `allowed_lateness`. The counts flag the bank if it has had no late rows before.
+**Symptom.** A quarter of a bank's rows of two consecutive slots arrives at most 15 minutes late, within `allowed_lateness`. The counts flag the bank if it has had no late rows before.
 
-**Cause.** The counts do not know `allowed_lateness`. They tolerate one slot with missing rows, but not two.
+**Cause.** The counts did not know `allowed_lateness`. They tolerate one slot with missing rows, but not two.
 
-**Test.** `test_files_of_usual_slots_that_are_at_most_15_minutes_late_open_no_incident` in `tests/reconciliation/test_surges.py`. It passes with one slot, and is an expected failure with two.
+**Fix.** `reconciliation/deferral.py` queues the end of each window that shows missing rows, and scores it again in each round. It publishes the window if the alarm remains once the feed is `allowed_lateness` past it,
+or 4 hours, after which a drop would enter the baseline. The cursor waits too, so that the incident gets its true onset and end. An alarm of wrong rows does not wait.
+
+**Cost.** With a declared `allowed_lateness`, counts flag a drop that much later. The queue is not stored, so a restart loses the alarm of a drop that has ended within that time.
+
+**Why the default does not wait.** Until the late file arrives, every bank has exactly the files of a drop that began in the first slot. So any rule either flags both or delays both.
+
+**What failed.** Scoring every third window after the cursor needs no queue, but can skip the only window in which a short drop is significant.
+
+**Test.** `test_files_of_usual_slots_that_are_at_most_15_minutes_late_open_no_incident` in `tests/reconciliation/test_surges.py`. Two slots without a declaration are an expected failure.

@@ -108,6 +108,15 @@ def test_slot_is_reported_once_few_of_its_rows_are_still_to_come(late_share, wai
     assert timeline.late_share == pytest.approx(is_pending.mean(), abs=0.025)
 
 
+@pytest.mark.parametrize(("allowed_lateness", "open_slot_count"), [(900, 3), (86_400, 48)])
+def test_slots_are_open_for_the_declared_lateness_up_to_4_hours(allowed_lateness, open_slot_count):
+    graph = build_graph(ACCOUNTS, create_rows(np.arange(END - 30_000, END - 100)))
+    assert count_all(graph).open_slot is None
+    timeline = build_timeline(graph, allowed_lateness=allowed_lateness)
+    counts = RowCounter().count_rows(graph, timeline, [NAMES.get(i) for i in graph.bank_codes])
+    assert counts.open_slot == END // 300 - open_slot_count
+
+
 def test_mostly_elapsed_slot_is_reported_but_completes_no_day():
     midnight = 20_000 * 86_400
     graph = build_graph(ACCOUNTS, create_rows(np.arange(midnight - 30_000, midnight - 360)))

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from fedspectra.reconciliation.series import CREDIT, DEBIT
-from tests.support.reconciliation import START, Network, Rounds
+from tests.support.reconciliation import FIRST_SLOT, START, Network, Rounds
 
 SURGE_SLOT = 5
 """It is complete in the step after it."""
@@ -49,13 +49,44 @@ def test_threefold_surge_delays_no_flag(row_count, batch_share, surge_factor):
     assert sorted(incidents) == ["b02", "b05", "b07", "b08"]
 
 
-@pytest.mark.xfail(reason="late files have the same counts", strict=True)
-@pytest.mark.parametrize(("factor", "kind"), [(0.8, "drop"), (1.2, "phantom")])
-def test_fault_of_the_surge_alone_is_flagged_once_its_rows_cannot_be_late(factor, kind):
-    network = create_surge_network(12, 300)
+@pytest.mark.parametrize(
+    ("factor", "kind", "declared_slot_count", "delay"),
+    [(0.8, "drop", None, 5), (0.8, "drop", 2, 2), (1.2, "phantom", 2, 5), (1.2, "phantom", 7, 7)],
+)
+def test_fault_of_the_surge_alone_is_flagged_once_its_rows_cannot_be_late(
+    factor, kind, declared_slot_count, delay
+):
+    network = create_surge_network(12, 300, step_count=18)
+    network.late_slot_count = declared_slot_count
     network.scale_rows(1, factor, SURGE_SLOT, SURGE_SLOT + 1)
     ((name, (incident,)),) = Rounds(network).run_steps().incidents.items()
     assert (name, incident.kind) == ("b01", kind)
+    assert incident.opened_version == SURGE_SLOT + 3 + delay
+    assert incident.started_at == 300 * (FIRST_SLOT + START + SURGE_SLOT)
+    assert incident.ended_at - incident.started_at <= 900
+
+
+@pytest.mark.xfail(reason="it is too little evidence", raises=AssertionError, strict=True)
+def test_fault_of_a_fivefold_surge_alone_is_flagged():
+    network = create_surge_network(12, 300, step_count=14, surge_factor=5)
+    network.scale_rows(1, 0.8, SURGE_SLOT, SURGE_SLOT + 1)
+    assert [*Rounds(network).run_steps().incidents] == ["b01"]
+
+
+def test_rows_of_a_surge_that_are_booked_in_other_slots_open_no_incident():
+    network = create_surge_network(12, 300, step_count=16)
+    for bank, (share, offset) in enumerate([(0.03, -1), (0.01, 1), (0.03, 1), (0.2, 3)]):
+        moved = network.rng.binomial(network.counts[START + SURGE_SLOT, bank], share)
+        network.counts[START + SURGE_SLOT, bank] -= moved
+        network.counts[START + SURGE_SLOT + offset, bank] += moved
+    assert Rounds(network).run_steps().incidents == {}
+
+
+def test_surge_of_a_product_that_a_bank_never_exports_opens_no_incident():
+    network = create_surge_network(12, 1000, 0.3, step_count=16)
+    network.scale_rows(1, 0.95)
+    network.scale_rows(1, 0.85, SURGE_SLOT, SURGE_SLOT + 1)
+    assert Rounds(network).run_steps().incidents == {}
 
 
 @pytest.mark.parametrize(
@@ -74,13 +105,19 @@ def test_surge_with_late_files_opens_no_incident(late_share, late_round_count, l
 
 
 UNKNOWN_LATENESS = pytest.mark.xfail(
-    reason="the counts do not know allowed_lateness", raises=AssertionError, strict=True
+    reason="a drop begins with the same counts", raises=AssertionError, strict=True
 )
 
 
-@pytest.mark.parametrize("late_slot_count", [1, pytest.param(2, marks=UNKNOWN_LATENESS)])
-def test_files_of_usual_slots_that_are_at_most_15_minutes_late_open_no_incident(late_slot_count):
+@pytest.mark.parametrize(
+    ("late_slot_count", "declared_slot_count"),
+    [(1, None), (2, 3), (3, 5), pytest.param(2, None, marks=UNKNOWN_LATENESS)],
+)
+def test_files_of_usual_slots_that_are_at_most_15_minutes_late_open_no_incident(
+    late_slot_count, declared_slot_count
+):
     network = Network(step_count=12)
+    network.late_slot_count = declared_slot_count
     true_counts, rounds = network.counts.copy(), Rounds(network)
     network.scale_rows(1, 0.75, 4, 4 + late_slot_count)
     flagged_ids = set()
@@ -89,6 +126,35 @@ def test_files_of_usual_slots_that_are_at_most_15_minutes_late_open_no_incident(
             network.counts = true_counts
         flagged_ids.update(rounds.run_steps([step]).incidents)
     assert flagged_ids == set()
+
+
+@pytest.mark.parametrize(
+    ("factor", "stop_step", "declared_slot_count", "delay"),
+    [(0.75, 12, 3, 3), (0.75, 6, 5, 5), (0.75, 6, 12, 12), (0.75, 7, 18, 18), (1.25, 12, 5, 0)],
+)
+def test_only_missing_rows_wait_for_the_declared_lateness(
+    factor, stop_step, declared_slot_count, delay
+):
+    def run_fault(late_slot_count):
+        network = Network((1,) * 6, step_count=32)
+        network.late_slot_count = late_slot_count
+        network.scale_rows(1, factor, 4, stop_step)
+        ((name, (incident,)),) = Rounds(network).run_steps().incidents.items()
+        assert name == "b01" and not incident.is_open
+        return incident
+
+    prompt, delayed = run_fault(None), run_fault(declared_slot_count)
+    assert delayed.opened_version == prompt.opened_version + delay
+    assert delayed.started_at == prompt.started_at
+    assert delayed.ended_at == pytest.approx(prompt.ended_at, abs=900)
+
+
+def test_late_rows_delay_no_alarm_of_wrong_rows():
+    network = Network((1,) * 6, step_count=14)
+    network.late_slot_count = 24
+    network.scale_rows(1, 0.75, 2, 4)
+    network.scale_rows(1, 1.25, 8)
+    assert [each.kind for each in Rounds(network).run_steps().incidents["b01"]] == ["phantom"]
 
 
 WEAK_BURST = pytest.mark.xfail(reason="a posting near BURST_FACTOR becomes the level", strict=True)

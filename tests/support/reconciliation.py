@@ -45,6 +45,8 @@ class Network:
         self.recount_serial = 0
         self.clock_changes = {}
         """By bank: the step from which its clock is ahead, and by how many slots."""
+        self.late_slot_count = None
+        """The `allowed_lateness` that the banks declare."""
 
     def scale_rows(self, bank, factor, first_step=-START, stop_step=10**6, direction=slice(None)):
         rows = self.counts[START + first_step : START + stop_step, bank, direction]
@@ -77,6 +79,7 @@ class Network:
             days=create_periods(DAY, DAY_COUNT),
             slots=create_periods(1, SLOT_COUNT),
             late_share=0.0 if step else None,
+            open_slot=self.late_slot_count and FIRST_SLOT + len(counts) - self.late_slot_count,
             recount_serial=self.recount_serial,
         )
 

@@ -78,7 +78,7 @@ def _estimate_arrivals(
     `span` is the duration of all rows. `default_time` is that of a first part without timestamps.
     """
     interval = schedule.export_interval or SLOT_SECONDS
-    max_span: float = 2 * interval + schedule.allowed_lateness
+    max_span: float = 2 * interval + schedule.lateness_seconds
     max_span = min(max_span if schedule.export_interval else _MAX_DELIVERY_SECONDS, span / 2)
     day_length = DAY_SECONDS * (graph.time_kind == "date")
     arrivals, archive_end = np.empty(graph.row_count), -math.inf

@@ -104,7 +104,7 @@ class BankReplay:
         self._bank_id, self._graph, self._start_time = bank_id, graph, start_time
         self._schedule, self._source_totals = schedule, source_totals
         self._store, self._report = _VolatileStreamStore(), StreamReport()
-        self._checker = SourceTotalsChecker(schedule.allowed_lateness)
+        self._checker = SourceTotalsChecker(schedule.lateness_seconds)
         self._parts: tuple[TransferPart, ...] = ()
 
     def run_step(

@@ -99,7 +99,7 @@ class Client:
         self._has_checked_input = self._is_other_client_active = self._is_prepared = False
         self._clock_steps, self._shared_origin = ClockSteps(config.state_directory), SharedOrigin()
         self._ingested_source = config.source
-        self._source_totals = SourceTotalsWorker(config.feed.allowed_lateness, self._steps)
+        self._source_totals = SourceTotalsWorker(config.feed.lateness_seconds, self._steps)
         self._counterparties = CounterpartyWorker(config, self._steps)
 
     @cached_property

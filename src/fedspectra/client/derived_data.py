@@ -87,7 +87,9 @@ class DerivedStores:
         observation = self._feed.observe_snapshot(snapshot) if self._feed else NO_OBSERVATION
         cursor = cursors.get(STREAM_SOURCE)
         stream = self._stream.record_snapshot(snapshot, incidents, cursor, observation)
-        self._timeline = build_timeline(snapshot, self._timeline, stream.feed)
+        self._timeline = build_timeline(
+            snapshot, self._timeline, stream.feed, observation.schedule.allowed_lateness
+        )
         faults = self._features.record_snapshot(snapshot, model_version)
         return DerivedData(
             stream=stream, examples=examples, column_faults=faults, timeline=self._timeline

@@ -3,6 +3,7 @@
 from fedspectra.detection.parameters import PARAMETERS
 from fedspectra.detection.reconciliation.statistics import (
     DAILY_SOURCE,
+    DROP_NAMES,
     MAX_AGREEMENT_ERROR,
     SUSPECT_DEVIATION,
 )
@@ -12,13 +13,11 @@ from fedspectra.detection.statistics import STATISTICS
 from fedspectra.detection.stream_statistics import THINNING, VOLUME
 from fedspectra.protocol.evidence import STREAM_SOURCE, Interval
 
-_DROP_NAMES = ("missing_rows", "missing_debits", "missing_credits", "missing_counterparties")
-
 
 def record_agreement(bank: BankState, interval: Interval) -> None:
     """Update `bank.agrees_until` from an `interval` of reconciliation that has just been added."""
     scores, score = interval.scores, interval.scores.get("missing_rows")
-    if any(scores[name].deviation >= SUSPECT_DEVIATION for name in scores.keys() & _DROP_NAMES):
+    if any(scores[name].deviation >= SUSPECT_DEVIATION for name in scores.keys() & DROP_NAMES):
         bank.agrees_until = None
     elif (
         score

@@ -48,6 +48,8 @@ class Counts:
     """The share of the last slot's rows that will arrive late. None without appended parts."""
     elapsed_share: float = 1.0
     """The share of the last slot that lies before the bank's latest row."""
+    open_slot: int | None = None
+    """That of the `Timeline`."""
     recount_serial: int = 0
     """Changes whenever earlier rows may have changed, and not only new ones were added."""
     is_filtered: bool = False
@@ -104,6 +106,7 @@ class RowCounter:
             else None,
             late_share=timeline.late_share,
             elapsed_share=timeline.elapsed_share,
+            open_slot=timeline.open_slot,
             recount_serial=serial,
         )
         self._digests, self._code_indices, self._series = digests, code_indices, timeline.series

@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fedspectra.arrays import FloatArray
+from fedspectra.arrays import BoolArray, FloatArray
 from fedspectra.reconciliation.baseline import Baseline
 from fedspectra.reconciliation.comparison import Comparison
 from fedspectra.reconciliation.pairs import Pairs
@@ -25,8 +25,8 @@ MAX_PROMPT_MISMATCH = 0.05
 SCATTER_PER_CHANGED_ROW = 0.03
 """A change in the mix of rails moves large pairs by unequal amounts."""
 MAX_SURGE_WEIGHT = 2.5
-"""A surge counts for at most so many usual slots. Those alone open no incident, because a late file
-of the bank or of its references can hold any share of it."""
+"""A surge counts for at most so many usual slots while a late file of the bank or of its references
+can hold any share of it. Those alone open no incident."""
 MAX_DISPERSION = 1.2
 """Above this, a bank's booking times are unrelated to its counterparties'."""
 
@@ -54,17 +54,19 @@ def collect_slots(
     late_shares: FloatArray,
     baseline: Baseline,
     max_slot_count: int,
+    is_final: BoolArray,
 ) -> RecentSlots:
     """Return the last slots of `result`, with infinite variances where they are no evidence.
 
     `late_shares` [slot] has the share of the bank's own rows that is still to arrive. Only the last
-    `max_slot_count` slots are evidence. `surge_factors` is from `find_surges`.
+    `max_slot_count` slots are evidence. `surge_factors` is from `find_surges`. A surge counts for
+    all its rows where `is_final` [slot].
     """
     effects = result.effects - baseline.effects[:, None]
     timings = baseline.dispersions - baseline.mismatches
     is_known = np.maximum(timings, baseline.mismatches)[:, None] < MAX_DISPERSION
     is_known = is_known & (np.arange(len(late_shares))[::-1] < max_slot_count)
-    weights = np.minimum(surge_factors, MAX_SURGE_WEIGHT)
+    weights = np.where(is_final, surge_factors, np.minimum(surge_factors, MAX_SURGE_WEIGHT))
     is_surge = surge_factors > 1
     min_variances = is_surge * np.median(result.variances, axis=1, keepdims=True) / weights
     variances = np.maximum(result.variances, min_variances) + late_shares**2

@@ -43,8 +43,6 @@ from fedspectra.reconciliation.series import COUNTS, SLOT_COUNT
 from fedspectra.reconciliation.slot_scorer import SlotScorer
 
 STORED_SHARE_ERROR = 0.03
-MAX_SKIPPED_SLOT_COUNT = 15
-"""A flagged bank scores a longer gap after its cursor too, where its fault may have ended."""
 BUSY_DAILY_ROW_COUNT = 4 * SLOTS_PER_DAY
 BUSY_SUBSCRIPTION, QUIET_SUBSCRIPTION = (160, 1), (24, 6)
 """The number of references and the slots between their updates, for a bank with at least
@@ -170,8 +168,7 @@ class Reconciler:
             self._is_suspected = max(each.deviation for each in scores.values()) > SUSPECT_DEVIATION
             cursor = cursors.get(SLOT_SOURCE)
             start = cursor.time // SLOT_SECONDS if cursor and cursor.time else end - 1
-            has_gap = incidents.is_flagged and end - start > MAX_SKIPPED_SLOT_COUNT
-            windows = self._slot_scorer.replay_slots(start) if has_gap else [scored]
+            windows = self._slot_scorer.select_windows(publication, start, incidents.is_flagged)
             if intervals := create_slot_intervals(
                 windows, start, counts.snapshot, incidents.is_flagged
             ):

@@ -17,6 +17,7 @@ from fedspectra.reconciliation.comparison import (
 )
 from fedspectra.reconciliation.daily_faults import DailyFault
 from fedspectra.reconciliation.days import DailyComparison
+from fedspectra.reconciliation.deferral import AlarmQueue
 from fedspectra.reconciliation.disagreements import iter_hourly_disagreements
 from fedspectra.reconciliation.incidents import IncidentSummary
 from fedspectra.reconciliation.lateness import (
@@ -29,13 +30,15 @@ from fedspectra.reconciliation.pairs import Pairs, collect_pairs
 from fedspectra.reconciliation.series import HOUR_SLOTS, IRREGULAR, SLOT_COUNT, Series
 from fedspectra.reconciliation.slot_fit import SlotFit, fit_slots
 from fedspectra.reconciliation.surges import find_surges
-from fedspectra.reconciliation.window_scorer import WindowScorer
+from fedspectra.reconciliation.window_scorer import ScoredWindow, WindowScorer
 from fedspectra.reconciliation.windows import SlotScore
 
 REFIT_SLOT_COUNT = 3 * HOUR_SLOTS
 MAX_CHANGED_SHARE = 0.15
 """Fewer references with a new history wait for the next regular fit."""
 REVISED_SLOT_COUNT = 3
+MAX_SKIPPED_SLOT_COUNT = 15
+"""A flagged bank scores a longer gap after its cursor too, where its fault may have ended."""
 
 
 class SlotScorer:
@@ -46,8 +49,9 @@ class SlotScorer:
         self._inputs: object = None
         self._histories: set[tuple[Mirror, int]] = set()
         self._fitted_end = 0
-        self._scored: tuple[int, dict[str, SlotScore]] | None = None
+        self._scored: tuple[int, ScoredWindow] | None = None
         self._window_scorer: WindowScorer | None = None
+        self._alarms = AlarmQueue()
         self.marks: Series | None = None
         """The `MARKS` that the bank's effects give. The object is replaced only if they change."""
 
@@ -98,7 +102,7 @@ class SlotScorer:
         mirrors, model = fit.mirrors, fit.baseline.model
         end = _find_comparable_end(slots.end, mirrors, model.mean_sizes)
         if self._scored and self._scored[0] == end:
-            return self._scored
+            return end, self._scored[1].scores
         is_in_doubt = follow_jumps(publication, mirrors, model.factors)
         if (end := _find_comparable_end(slots.end, mirrors, model.mean_sizes)) is None:
             return None
@@ -115,13 +119,21 @@ class SlotScorer:
         )
         window = self._window_scorer.score_window(end)
         self._mark_slots(window.pairs, window.scaled, window.result, is_late, end)
-        self._scored = end, window.scores
-        return self._scored
+        self._scored = end, window
+        return end, window.scores
 
-    def replay_slots(self, start: int) -> list[tuple[int, dict[str, SlotScore]]]:
-        """Return `WindowScorer.replay_windows` from `start` to the last result of `score_slots`."""
+    def select_windows(
+        self, publication: Publication, start: int, is_flagged: bool
+    ) -> list[tuple[int, dict[str, SlotScore]]]:
+        """Return the end and the scores of each window to publish after the cursor `start`, up to
+        the last result of `score_slots`."""
         assert self._scored and self._window_scorer
-        return self._window_scorer.replay_windows(start, self._scored[0])
+        (end, window), scorer = self._scored, self._window_scorer._replace(publication=publication)
+        if not is_flagged:
+            return self._alarms.select_windows(scorer, start, end, window)
+        has_gap = bool(self._alarms.ends) or end - start > MAX_SKIPPED_SLOT_COUNT
+        self._alarms.ends.clear()
+        return scorer.replay_windows(start, end) if has_gap else [(end, window.scores)]
 
     def iter_disagreements(
         self, publication: Publication, first_slot: int | None

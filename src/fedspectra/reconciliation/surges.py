@@ -7,7 +7,7 @@ banks are unrelated, so that those effects differ at least like Poisson counts.
 
 import numpy as np
 
-from fedspectra.arrays import FloatArray
+from fedspectra.arrays import BoolArray, FloatArray
 from fedspectra.reconciliation.comparison import ScaledPairs
 from fedspectra.reconciliation.marks import find_bursts
 from fedspectra.reconciliation.pairs import Pairs
@@ -19,6 +19,7 @@ MAX_EQUAL_POSTING_FACTOR, POSTING_ERROR = 4.0, 0.3
 """The rows of two postings beyond this multiple of the usual ones differ by this share too."""
 MIN_VARIANCE = 0.2
 """Of the difference between two counts, which are integers."""
+MIN_LASTING_SHARE = 0.8
 
 
 def find_surges(pairs: Pairs, scaled: ScaledPairs) -> tuple[Pairs, FloatArray]:
@@ -33,6 +34,16 @@ def find_surges(pairs: Pairs, scaled: ScaledPairs) -> tuple[Pairs, FloatArray]:
     factors = np.ones(volumes.shape[1], np.float32)
     factors[indices] = np.where(evidence.sum(axis=0) > MIN_LOG_LIKELIHOOD_RATIO, ratios.mean(0), 1)
     return pairs._replace(is_posting=pairs.is_posting & (factors == 1)), factors
+
+
+def find_lasting_differences(pairs: Pairs, scaled: ScaledPairs) -> BoolArray:
+    """Return by slot whether `MIN_LASTING_SHARE` of its difference remains in the sum from the
+    previous slot on. Otherwise a clock skew or a queue has only moved rows to those slots."""
+    differences = (pairs.priors * scaled.differences).sum(axis=(0, 1))
+    totals = np.cumsum(differences[::-1])[::-1]
+    is_lasting = np.zeros(len(differences), np.bool_)
+    is_lasting[1:-1] = totals[:-2] * differences[1:-1] > MIN_LASTING_SHARE * differences[1:-1] ** 2
+    return is_lasting
 
 
 def _compute_log_ratios(scaled: ScaledPairs, volume_ratios: FloatArray) -> FloatArray:

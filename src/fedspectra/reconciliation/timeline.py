@@ -61,6 +61,8 @@ class Timeline:
     """The slots before this one are complete, but for the two shares of `Counts`."""
     late_share: float | None
     elapsed_share: float
+    open_slot: int | None
+    """The first slot whose rows can be late within the `allowed_lateness`, if one is declared."""
     gaps: tuple[tuple[float, float], ...]
     """The start and the end of each recent period whose parts have not arrived, but still may."""
 
@@ -86,12 +88,16 @@ class Timeline:
 
 
 def build_timeline(
-    graph: Graph, previous: Timeline | None = None, feed: FeedStatus | None = None
+    graph: Graph,
+    previous: Timeline | None = None,
+    feed: FeedStatus | None = None,
+    allowed_lateness: int | None = None,
 ) -> Timeline | None:
     """Return the timeline of `graph`, or None if it lacks bank codes or timestamps.
 
     The parts that `previous` has summarized are not read again. `feed` is the status of the same
     snapshot. Rows far after its `latest_time`, as ahead of a backlog, complete no period.
+    `allowed_lateness` is that of the `FeedSchedule`.
     """
     if not graph.has_column("src_bank") or graph.time_kind is None:
         return None
@@ -124,6 +130,12 @@ def build_timeline(
     if is_dated_stream and _has_open_previous_date(exports, quantiles, graph.snapshot_row_count):
         latest_slot = int(max(sample[-1] for sample in samples)) // SLOT_SECONDS
         end_slot = min(end_slot, latest_slot - SLOTS_PER_DAY)
+    open_slot = None
+    if allowed_lateness:
+        # A longer wait would let a drop enter the baseline.
+        wait_seconds = min(allowed_lateness, MAX_WAIT_SLOTS * SLOT_SECONDS)
+        open_time = max(sample[-1] for sample in samples) - wait_seconds
+        open_slot = int(open_time / SLOT_SECONDS + 1 - MIN_ELAPSED_SHARE)
     has_slots = graph.time_kind == "instant" and not is_rounded
     return Timeline(
         parts=graph.transfer_parts,
@@ -138,6 +150,7 @@ def build_timeline(
         end_slot=end_slot,
         late_share=late_share,
         elapsed_share=elapsed_share,
+        open_slot=open_slot,
         gaps=_find_gaps(exports, quantiles) if has_slots and late_share is not None else (),
     )
 

@@ -1,5 +1,6 @@
 """Scores the latest slots, or those that a gap in the reports has skipped."""
 
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -32,11 +33,13 @@ from fedspectra.reconciliation.slot_scores import (
     score_counts,
     score_silences,
 )
-from fedspectra.reconciliation.surges import find_surges
+from fedspectra.reconciliation.surges import find_lasting_differences, find_surges
 from fedspectra.reconciliation.windows import SlotScore
 
 CORRECTION_ERROR = 0.4
 INHERITED_DECAY = 0.5
+MAX_UNEXPORTED_SHARE = 0.02
+"""A bank with a larger usual deficit may not export the product of which a surge consists."""
 DEFAULT_DAILY_DISPERSION = 0.7
 TREND_SLOT_COUNT = 6 * HOUR_SLOTS
 MAX_REPLAYED_WINDOW_COUNT = MAX_INTERVAL_COUNT // 2
@@ -50,6 +53,8 @@ class ScoredWindow(NamedTuple):
     pairs: Pairs
     scaled: ScaledPairs
     result: Comparison
+    surge_slots: list[int]
+    """Those of a surge whose difference only late rows or a fault can explain."""
 
 
 class WindowScorer(NamedTuple):
@@ -64,8 +69,8 @@ class WindowScorer(NamedTuple):
     is_in_doubt: BoolArray
     """By reference: the result of `follow_jumps`."""
 
-    def score_window(self, end: int) -> ScoredWindow:
-        """Return the result of the slots before `end`."""
+    def score_window(self, end: int, final_slots: Sequence[int] = ()) -> ScoredWindow:
+        """Return the result of the slots before `end`. A surge in `final_slots` counts fully."""
         publication, fit, incidents, days, late_shares, is_in_doubt = self
         counts, model, start = publication.counts, fit.baseline.model, end - TREND_SLOT_COUNT
         assert counts.slots is not None and counts.late_share is not None
@@ -85,6 +90,7 @@ class WindowScorer(NamedTuple):
             end - incidents.closed_slot
             if incidents.closed_slot <= counts.slots.end
             else SLOT_COUNT,
+            np.isin(np.arange(start, end), final_slots),
         )
         tolerances = Tolerances(
             inherited_effect=_find_inherited_effect(fit, incidents, days.sums),
@@ -96,7 +102,10 @@ class WindowScorer(NamedTuple):
         scores = score_counts(recent, fit.baseline, tolerances, incidents.is_flagged)
         silent_rows = count_silent_rows(pairs, scaled, model)
         scores["missing_counterparties"] = score_silences(silent_rows, fit.baseline)
-        return ScoredWindow(scores, pairs, scaled, result)
+        is_lasting = find_lasting_differences(pairs, scaled)
+        is_lasting &= tolerances.inherited_effect > -MAX_UNEXPORTED_SHARE
+        indices = np.flatnonzero((surge_factors > 1) & is_lasting)
+        return ScoredWindow(scores, pairs, scaled, result, (start + indices).tolist())
 
     def replay_windows(self, start: int, end: int) -> list[tuple[int, dict[str, SlotScore]]]:
         """Return the end and the scores of every `MAX_WEIGHT`-th window after `start`, up to `end`.

@@ -13,6 +13,8 @@ DRIFT = 4.8
 SUSPECT_DEVIATION = 3.0
 MAX_AGREEMENT_ERROR = 0.25
 """A `missing_rows` score with a larger standard error confirms no change of volume."""
+DROP_NAMES = ("missing_rows", "missing_debits", "missing_credits", "missing_counterparties")
+"""The statistics of slots that lack rows."""
 
 _MISSING_ADVICE = (
     "Run `fedspectra disagreements` for the counterparties and hours, and look for a lost shard, "

@@ -67,7 +67,7 @@ class DeliveryLog(msgspec.Struct, kw_only=True):
         offset = data_time - start
         if schedule.export_interval:
             overdue_at = _find_declared_due_time(start, offset, activity, schedule)
-            missed_at = overdue_at + max(schedule.allowed_lateness, SLOT_SECONDS)
+            missed_at = overdue_at + max(schedule.lateness_seconds, SLOT_SECONDS)
         elif self.delivered_at is None:
             return None
         else:

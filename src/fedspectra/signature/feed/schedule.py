@@ -33,8 +33,8 @@ class FeedSchedule(Message, frozen=True, kw_only=True):
     """The IANA name of the zone of the local times below."""
     export_interval: Annotated[int, Meta(gt=0, le=7 * 86_400)] | None = None
     """The longest time between two exports. With it, the first missed export is an incident."""
-    allowed_lateness: Annotated[int, Meta(ge=0, le=86_400)] = DEFAULT_ALLOWED_LATENESS
-    """How long an export, or some of its rows, may be late."""
+    allowed_lateness: Annotated[int, Meta(ge=0, le=86_400)] | None = None
+    """How long an export, or some of its rows, may be late. With it, reconciliation waits too."""
     business_hours: tuple[str, ...] = ()
     """Weekly windows in which the job runs, such as "Mon-Fri 08:00-18:00". Empty means always."""
     holidays: tuple[date, ...] = ()
@@ -60,6 +60,11 @@ class FeedSchedule(Message, frozen=True, kw_only=True):
             if end <= start:
                 local_start = datetime.fromtimestamp(start, self._get_zone())
                 raise ValueError(f"the maintenance from {local_start} must end after its start")
+
+    @property
+    def lateness_seconds(self) -> int:
+        """`allowed_lateness`, or its default."""
+        return DEFAULT_ALLOWED_LATENESS if self.allowed_lateness is None else self.allowed_lateness
 
     def find_open_time(self, unix_time: float) -> float:
         """Return the first Unix time from `unix_time` on at which an export can be due."""

@@ -57,7 +57,7 @@ class Backlog(NamedTuple):
         """Return whether neither the feed's `end` nor the time has passed the allowed lateness."""
         elapsed = (observation.time or 0) - (self.last_arrived_at or np.inf)
         break_seconds = self.is_draining * _MAX_BREAK_SHARE * (self.end - self.start)
-        timeout = max(observation.schedule.allowed_lateness, break_seconds)
+        timeout = max(observation.schedule.lateness_seconds, break_seconds)
         return max(end - self.last_end, elapsed) < timeout
 
 
@@ -192,7 +192,7 @@ class Arrivals(msgspec.Struct, kw_only=True):
             return np.inf
         if observation.watermark is not None:
             return observation.watermark
-        start = self.end - max(observation.schedule.allowed_lateness, 1)
+        start = self.end - max(observation.schedule.lateness_seconds, 1)
         if self.backlog and self.backlog.is_open(self.end, observation):
             start = min(start, self.backlog.start)
         is_export_open = self.settles_at is not None or self.end < self.split_until
