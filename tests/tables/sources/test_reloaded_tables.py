@@ -2,6 +2,7 @@
 
 import subprocess
 import sys
+import time
 
 import polars as pl
 import pytest
@@ -97,14 +98,74 @@ def test_full_export_after_the_deletion_of_all_rows_applies(bank):
         assert (bank.ingest_first_label(), bank.store.read_problems()) == (label, ())
 
 
+RELOADS = {
+    "one commit": ("account_id = 1", [[(1, 0), (1, 1)]]),
+    "two commits": ("account_id > 0", [[(1, 0)], [(1, 1), (2, 1)]]),
+    "outdated row": ("label = 1", [[(1, 1), (2, 1)]]),
+}
+
+
+@pytest.mark.parametrize("is_deletion_ingested", [False, True])
+@pytest.mark.parametrize("name", RELOADS)
+def test_reload_of_some_rows_reverts_no_label(bank, name, is_deletion_ingested):
+    predicate, commits = RELOADS[name]
+    bank.delete_labels(predicate)
+    if is_deletion_ingested:
+        bank.ingest_first_label()
+    for pairs in commits:
+        bank.append_labels(*pairs)
+    assert bank.ingest_first_label() != 1
+    bank.delete_labels("account_id = 2")  # The whole table is then read again.
+    assert bank.ingest_first_label() != 1
+    assert read_conflict_ids(bank.store) == {1}
+    for label in (0, 1):
+        bank.append_labels((1, label))
+        assert (bank.ingest_first_label(), bank.store.read_problems()) == (label, ())
+
+
+@pytest.mark.parametrize("is_deletion_ingested", [False, True])
+def test_reload_of_some_rows_in_their_order_applies_a_new_correction(bank, is_deletion_ingested):
+    for labels in ([1, 0], [1, 0, 1], [1, 0, 1], [1, 0, 1, 0]):
+        bank.delete_labels("account_id = 1")
+        if is_deletion_ingested:
+            bank.ingest_first_label()
+        bank.append_labels(*((1, label) for label in labels))
+        assert (bank.ingest_first_label(), bank.store.read_problems()) == (labels[-1], ())
+
+
+@pytest.mark.parametrize("pairs", [[(1, 1)], [(1, 1), (2, 0)], [(1, 1), (2, 1)]])
+def test_label_can_return_after_the_expiry_of_its_row(bank, pairs):
+    bank.delete_labels("account_id = 1 and label = 1")
+    bank.ingest_first_label()
+    bank.append_labels(*pairs)
+    assert (bank.ingest_first_label(), bank.store.read_problems()) == (1, ())
+
+
+def test_label_can_return_after_its_id_was_deleted_and_inserted(bank):
+    bank.delete_labels("account_id = 1")
+    for label in (0, 1):
+        bank.append_labels((1, label))
+        assert (bank.ingest_first_label(), bank.store.read_problems()) == (label, ())
+
+
+def test_corrections_to_deleted_values_are_no_reload(bank):
+    bank.delete_labels("account_id > 0")
+    bank.append_labels((1, 0), (2, 0))
+    bank.ingest_first_label()
+    bank.append_labels((1, 1), (2, 1))
+    assert (bank.ingest_first_label(), bank.store.read_problems()) == (1, ())
+
+
 @pytest.mark.xfail(
-    reason="the log shows only a deletion of some rows, and an append",
+    reason="an hour after the deletion, the same input is a new label after an expiry",
     raises=AssertionError,
     strict=True,
 )
-def test_reload_of_some_rows_reverts_no_label(bank):
-    bank.delete_labels("account_id = 1")
-    bank.append_labels((1, 0), (1, 1))
+def test_slow_reload_of_some_rows_reverts_no_label(bank, monkeypatch):
+    bank.delete_labels("label = 1")
+    bank.ingest_first_label()
+    bank.append_labels((1, 1), (2, 1))
+    monkeypatch.setattr(time, "time", lambda read_time=time.time: read_time() + 3601)
     assert bank.ingest_first_label() != 1
 
 

@@ -25,7 +25,8 @@ SCHEMA = pl.Schema(
         "part": pl.UInt32,
         "row": pl.UInt32,  # The index in the part of the last of the rows.
         "row_count": pl.UInt32,
-        "is_last": pl.Boolean,  # No later row of the part has this id.
+        # No later row of the part has this id. If the row has vanished: it was then selected.
+        "is_last": pl.Boolean,
         "arrival": pl.UInt32,  # When the part last gained this row.
         # When the id first had this `row_hash`, or 0 if a later version already superseded it then.
         # It is null until the ingest that brings it has resolved the id.
@@ -197,6 +198,43 @@ def renew_overwritten_exports(
     return entries.with_columns(arrival=pl.when(is_renewed).then(arrival).otherwise("arrival"))
 
 
+def find_reloads(
+    entries: pl.DataFrame, earlier: pl.DataFrame, appends: Collection[int], now: int
+) -> set[int]:
+    """Return the new parts among `appends` that load deleted rows again, and would revert an id.
+
+    A table's log shows that as a deletion and an append. Most rows of such a part have just been
+    deleted. Among them is an id's current row, which is no correction, and the last row of an id,
+    which another one had superseded.
+
+    Args:
+        entries: Those of `appends`, and all other present entries of their ids.
+        earlier: The saved entries of those ids.
+    """
+    appended, selected = entries.filter(is_among("part", appends)), earlier.filter("is_selected")
+    earlier, entries = (each.join(appended, "row_hash", "semi") for each in (earlier, entries))
+    earlier = earlier.filter(IS_PRESENT | (pl.col("vanished_at") > now - _MAX_REWRITE_SECONDS))
+    was_selected = pl.when(IS_PRESENT).then("is_selected").otherwise("is_last")
+    count = pl.col("row_count").cast(pl.Int64)
+    changes = [
+        earlier.select("row_hash", count, was_selected=was_selected),
+        entries.select("row_hash", -count, was_selected=False),
+    ]
+    # The appends have no more copies of these rows than the table has lost.
+    reloaded = (
+        pl.concat(changes).group_by("row_hash").agg(pl.sum("row_count"), pl.any("was_selected"))
+    )
+    reloaded = reloaded.filter(count >= 0)
+    rows = appended.join(reloaded.drop("row_count"), "row_hash", "left").sort("key", "part", "row")
+    was_selected = pl.col("was_selected")
+    is_current = is_among("row_hash", selected["row_hash"])
+    is_current |= was_selected & ~is_among("key", selected["key"])
+    is_lost = was_selected.is_not_null()
+    is_reload = ((is_lost.mean() > 0.5) & (is_lost & is_current).any()).over("part")
+    reverted = rows.filter(is_reload, ~equals_next("key"), ~was_selected)
+    return {*reverted["part"].unique()}
+
+
 def select_vanished(earlier: pl.DataFrame, present: pl.DataFrame, now: int) -> pl.DataFrame:
     """Return one of the `earlier` entries for each `row_hash` that is not `present` at time `now`.
 
@@ -204,11 +242,17 @@ def select_vanished(earlier: pl.DataFrame, present: pl.DataFrame, now: int) -> p
     `present` entries, and at least `_MIN_VANISHED_LIMIT`.
     """
     vanished = earlier.join(present, "row_hash", "anti").with_columns(
-        pl.col("vanished_at").replace(0, now), is_selected=False, is_stored=False
+        pl.col("vanished_at").replace(0, now),
+        is_last=pl.when(IS_PRESENT).then("is_selected").otherwise("is_last"),
+        is_selected=False,
+        is_stored=False,
     )
     if len(vanished) > (limit := max(len(present), _MIN_VANISHED_LIMIT)):
         vanished = vanished.top_k(limit, by="vanished_at")
-    return vanished.filter(pl.col("row_hash").is_first_distinct())
+    is_first = vanished["row_hash"].is_first_distinct()
+    copies = vanished.filter(~is_first).group_by("row_hash").agg(pl.sum("row_count"))
+    copy_count = pl.col("row_hash").replace_strict(*copies, default=0, return_dtype=pl.UInt32)
+    return vanished.filter(is_first).with_columns(pl.col("row_count") + copy_count)
 
 
 def rehash_entries(earlier: pl.DataFrame, rows: pl.DataFrame) -> pl.DataFrame:

@@ -24,6 +24,7 @@ from fedspectra.graph.order.entries import (
     collapse_rows,
     create_empty_entries,
     describe_rows,
+    find_reloads,
     is_among,
     rehash_entries,
     renew_overwritten_exports,
@@ -124,6 +125,7 @@ class RowHistory:
         rows = self._take_rows(added_parts, counts)
         earlier, entries = self._track_rows(rows, added_parts, arrival, kept, stored)
         del rows
+        added_parts = self._mark_reloads(added_parts, entries, earlier, arrival, kept)
         parts = (*kept_parts, *_summarize_parts(added_parts, entries))
         orders = self.rules.order_parts([part.position for part in parts])
         frame = _tabulate_parts(parts, orders)
@@ -200,10 +202,34 @@ class RowHistory:
             position = position._replace(first_arrival=first_arrival)
             if old and old.position.is_append:
                 position = position._replace(is_rewrite=False, is_append=True)
+            elif old and old.position.is_rewrite:  # The log does not show a reload.
+                position = position._replace(is_rewrite=True, is_append=False)
             parts.append(
                 SavedPart(old.number if old else number, part.key, part.revision, position)
             )
         return parts
+
+    def _mark_reloads(
+        self,
+        parts: list[SavedPart],
+        entries: pl.DataFrame,
+        earlier: pl.DataFrame,
+        arrival: int,
+        kept: Sequence[IngestedPart],
+    ) -> list[SavedPart]:
+        """Return the added `parts`, with those of `find_reloads` as rewrites."""
+        new_parts = (part for part in parts if part.position.first_arrival == arrival)
+        appends = [part.number for part in new_parts if part.position.is_append]
+        if not appends or not self._files.manifest.history_id:
+            return parts
+        present = pl.concat([earlier.filter(IS_PRESENT & bool(kept)), entries], how="diagonal")
+        reloads = find_reloads(present, earlier, appends, int(time.time()))
+        return [
+            replace(part, position=part.position._replace(is_rewrite=True, is_append=False))
+            if part.number in reloads
+            else part
+            for part in parts
+        ]
 
     def _take_rows(self, parts: Sequence[SavedPart], counts: Sequence[int]) -> pl.DataFrame:
         """Return and release the recorded rows, with the `part` and `row` that `counts` give."""

@@ -35,7 +35,7 @@ class PartPosition(NamedTuple):
     """Its path below the directory that contains all of the table's locations."""
     sequence: int | None = None
     is_rewrite: bool = False
-    """Both are those of `Part`."""
+    """Both are those of `Part`, except that a reload of deleted rows is a rewrite too."""
     first_arrival: int = 0
     """The number of the ingest that first read a file with this name."""
     is_append: bool = False
@@ -90,7 +90,7 @@ class OrderRules(msgspec.Struct, frozen=True):
 
     def locate_part(self, part: Part) -> PartPosition:
         name = get_matched_name(part, self.root)
-        is_append = part.sequence is not None and not part.is_rewrite
+        is_append = part.sequence is not None and not (part.is_rewrite or part.has_records)
         return PartPosition(name, part.sequence, part.is_rewrite, is_append=is_append)
 
     def order_parts(self, positions: Sequence[PartPosition]) -> list[PartOrder]:
