@@ -7,12 +7,13 @@ Fixed for a bank that declares `allowed_lateness`, and open without it. Found by
 **Cause.** The counts did not know `allowed_lateness`. They tolerate one slot with missing rows, but not two.
 
 **Fix.** `reconciliation/deferral.py` queues the end of each window that shows missing rows, and scores it again in each round. It publishes the window if the alarm remains once the feed is `allowed_lateness` past it,
-or 4 hours, after which a drop would enter the baseline. The cursor waits too, so that the incident gets its true onset and end. An alarm of wrong rows does not wait.
+or 4 hours, after which a drop would enter the baseline. The cursor waits too, so that the incident gets the same onset and end as without the wait. An alarm of wrong rows does not wait.
+A replay with rows showed that matching flagged the same bank for `unrecorded_rows`. The slots within `allowed_lateness` now open no such alarm either.
 
-**Cost.** With a declared `allowed_lateness`, counts flag a drop that much later. The queue is not stored, so a restart loses the alarm of a drop that has ended within that time.
+**Cost.** With a declared `allowed_lateness`, counts and matching flag a drop that much later. The queue is not stored, so a restart loses the alarm of a drop that has ended within that time.
 
 **Why the default does not wait.** Until the late file arrives, every bank has exactly the files of a drop that began in the first slot. So any rule either flags both or delays both.
 
 **What failed.** Scoring every third window after the cursor needs no queue, but can skip the only window in which a short drop is significant.
 
-**Test.** `test_files_of_usual_slots_that_are_at_most_15_minutes_late_open_no_incident` in `tests/reconciliation/test_surges.py`. Two slots without a declaration are an expected failure.
+**Test.** `test_files_of_usual_slots_that_are_at_most_15_minutes_late_open_no_incident` in `tests/reconciliation/test_surges.py`. Two slots without a declaration are an expected failure. `tests/reconciliation/test_late_files.py` replays rows through both.

@@ -56,6 +56,8 @@ class AlarmState:
         """It is reported until there is evidence of its end."""
         self.latest_fault: KnownFault | None = None
         """The one that the rows have last shown, as of its onset."""
+        self.opening_delay = 0
+        """The latest so many slots open no alarm."""
         self.is_open = self._is_intermittent = False
         self.end_slot = self._closed_slot = -WINDOW_SLOTS
         """The last slot of the latest fault that has ended, and the one in which that was found."""
@@ -70,6 +72,9 @@ class AlarmState:
     ) -> Alarm:
         """Return the alarm in `slot`, if its `ratios` count `weight` times, and `fault` lasts until
         they refute it. See `_find_alarm`."""
+        if self.opening_delay and not (fault or self.is_open):
+            ratios = ratios.copy()
+            ratios[: self.opening_delay] = 0
         parameters, known = self._parameters, Alarm()
         if fault:
             known = Alarm(fault.direction, find_rate_index(fault.rate), fault.get_age(slot))

@@ -316,6 +316,10 @@ class Matcher:
             parameters = parameters._replace(unreported_slots=slot_count)
         return sum_ratios(rows, expectations, self._ratio_table, excluded_peer, parameters)
 
+    def delay_drops(self, slot_count: int) -> None:
+        """Open an alarm of missing rows only after `slot_count` slots, in which they can arrive."""
+        self._states[PEER].opening_delay = slot_count
+
     def count_healthy_slots(self) -> int:
         """Return the slots since the end of the latest fault, or 0 if it has none."""
         slots = [each.end_slot for each in self._states if each.has_closed]

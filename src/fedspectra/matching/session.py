@@ -128,13 +128,19 @@ class MatchingSession:
         self._exchange = exchange
         return results
 
-    def assess_rows(self, graph: Graph, entry: Contributor | None) -> dict[str, Evidence]:
-        """Return the evidence by source. The arguments are those of the last `exchange_rows`."""
+    def assess_rows(
+        self, graph: Graph, entry: Contributor | None, wait_seconds: int = 0
+    ) -> dict[str, Evidence]:
+        """Return the evidence by source, for the `graph` and `entry` of the last `exchange_rows`.
+
+        Missing rows open an alarm only after `wait_seconds`.
+        """
         self.matched_rows = None
         if not self._exchange:
             self.idle_reason = _NO_APPEND if list_key_kinds(graph) else _NO_COLUMNS
             return {}
         matcher = self._exchange.matcher
+        matcher.delay_drops(-(-wait_seconds // SLOT_SECONDS))
         faults = matcher.assess_rows()
         self.idle_reason = None if faults else _NO_ROWS if matcher.has_baseline else _NO_BASELINE
         if (fault := faults.get(OWN)) or (entry and entry.incidents):

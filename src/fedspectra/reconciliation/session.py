@@ -119,7 +119,8 @@ class PeerSession:
         if is_final:
             findings = reconciler.create_findings(entry) if counts else Findings({})
             if self.matching:
-                findings.evidence.update(self.matching.assess_rows(graph, entry))
+                wait_seconds = pinned.timeline.wait_seconds if pinned.timeline else 0
+                findings.evidence.update(self.matching.assess_rows(graph, entry, wait_seconds))
         if counts:
             directory.request_keys(directory.get_peer(i).index for i in reconciler.reference_names)
             names = {peer.name for peer in directory.keyed_peers if peer.name not in outbox}

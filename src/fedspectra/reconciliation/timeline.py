@@ -61,8 +61,10 @@ class Timeline:
     """The slots before this one are complete, but for the two shares of `Counts`."""
     late_share: float | None
     elapsed_share: float
+    wait_seconds: int
+    """For how long missing rows are no evidence: the declared `allowed_lateness`, or 0."""
     open_slot: int | None
-    """The first slot whose rows can be late within the `allowed_lateness`, if one is declared."""
+    """The first slot whose rows can be late within `wait_seconds`, unless that is 0."""
     gaps: tuple[tuple[float, float], ...]
     """The start and the end of each recent period whose parts have not arrived, but still may."""
 
@@ -131,9 +133,8 @@ def build_timeline(
         latest_slot = int(max(sample[-1] for sample in samples)) // SLOT_SECONDS
         end_slot = min(end_slot, latest_slot - SLOTS_PER_DAY)
     open_slot = None
-    if allowed_lateness:
-        # A longer wait would let a drop enter the baseline.
-        wait_seconds = min(allowed_lateness, MAX_WAIT_SLOTS * SLOT_SECONDS)
+    # A longer wait would let a drop enter the baseline.
+    if wait_seconds := min(allowed_lateness or 0, MAX_WAIT_SLOTS * SLOT_SECONDS):
         open_time = max(sample[-1] for sample in samples) - wait_seconds
         open_slot = int(open_time / SLOT_SECONDS + 1 - MIN_ELAPSED_SHARE)
     has_slots = graph.time_kind == "instant" and not is_rounded
@@ -150,6 +151,7 @@ def build_timeline(
         end_slot=end_slot,
         late_share=late_share,
         elapsed_share=elapsed_share,
+        wait_seconds=wait_seconds,
         open_slot=open_slot,
         gaps=_find_gaps(exports, quantiles) if has_slots and late_share is not None else (),
     )
