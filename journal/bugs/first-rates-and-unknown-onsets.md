@@ -24,3 +24,16 @@ The whole detector in one process, on an unused seed of the workload of `benchma
 - **What failed.** Always omitting the onset's slot gave a rate of 0 for a fault of one large slot.
 - **Cost.** `Interval`, `Incident` and the detector's state have an optional field, and weighting rules 5 changed. A drop's later rates are a few points higher.
 - **Tests.** `tests/reconciliation/test_rates.py`, `test_rate_of_phantoms_is_the_mean_of_their_two_highest_estimates`, `test_fault_in_the_history_is_flagged_at_once_until_it_ends`.
+
+## Two failed attempts at the shared drop
+
+Nine of 30 banks drop 20%, on the tests' network with seeds 401 to 403. Cells are the median first rate. Published rates are rounded to steps of 19%, so 17.7% and 21% are the nearest.
+
+| Estimate | Shared, 60 rows per slot | Shared, 300 rows | One bank, 300 rows | One bank, in uneven bursts |
+|---|---|---|---|---|
+| The net deficit (kept) | 17.7% | 17.7% | 21% | 17.7% |
+| Plus the rise in rows that only the bank has, which a reference's drop causes | 17.7% | 17.7% | Not run | Not run |
+| Plus half of the pairs' scatter beyond that of a random drop | Not run | 17.7% | 21% | 21% |
+
+The lowest of the 27 rates at 300 rows stayed at 12.5% with the first attempt, and rose to 14.9% with the second. Neither moved the median. The second also takes a bank's own bursts for its references' drops.
+The coordinators know how many banks share a drop, but a decision must not depend on who else reports.

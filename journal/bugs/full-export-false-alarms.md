@@ -27,4 +27,9 @@ A real client's export without 5 of its 30 days was a `drop` of 17% before the a
 **Open.** A holiday has the signature of a drop. An acquirer's first export has that of 6% copies. A larger routine size for copies cost up to 3.6 points of recall and removed at most a quarter
 of the false flags, so it was rejected. Most of those in `economy` are `double_pairs` after a payday, at banks without amounts. A count of rows per weekday, kept by the bank, could tell a holiday from a lasting drop, and was not built.
 
+**Why no test of the bank's own export can fix it.** Take a bank with an ordinary day whose job loses that day's partition, or most of it, in the first export that has the day. Its files equal those of a bank with a local holiday:
+the rows shared with the last export are intact, and the time span is the same. So comparing time spans, or counting rows per weekday, excuses the holiday only by missing that drop.
+Likewise, a job that has retried 6% of its rows with new ids since before the first export gives the files of an acquirer. The operator's `accept-baseline` is the only input that separates those two.
+The counterparties' daily counts could confirm a holiday. But a healthy daily score publishes no error, and its limit reaches 30% where records are messy, above the fall of 15% to be explained. That was not built.
+
 **Test.** `tests/detection/test_windows.py`, with expected failures for the open cases.

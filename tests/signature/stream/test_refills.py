@@ -228,3 +228,18 @@ def test_batch_of_a_late_source_after_the_incident_is_no_correction(bank):
     rows = pl.concat([bank.get_rows(step) for step in FAULTY_STEPS])
     bank.append_part("late", sample_share(rows, DROP_RATE).with_columns(pl.col("amount") * 1.37))
     assert bank.run_steps(2)[-1].feed.corrections == ()
+
+
+@pytest.mark.parametrize("hours", [1, 3])
+def test_refill_after_a_deleted_one_in_the_wrong_time_zone_restores_trust(
+    tmp_path, monkeypatch, hours
+):
+    def change_parts(bank):
+        rows = pl.concat(map(bank.get_rows, FAULTY_STEPS))
+        rows = rows.join(sample_share(rows, 1 - DROP_RATE), rows.columns, "anti")
+        bank.append_part("mistaken", rows.with_columns(pl.col("timestamp") - 3600 * hours))
+        bank.append_part("mistaken", rows.clear())
+        append_missing_rows(bank)
+
+    bank = run_drop(tmp_path, monkeypatch, change_parts)
+    assert bank.run_steps(2)[-1].trust > 0.98
