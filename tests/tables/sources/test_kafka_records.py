@@ -484,6 +484,18 @@ def test_older_record_right_after_the_deleted_ones_continues_the_log(bank):
     assert len(bank.store.read_problems()) == 1
 
 
+def test_records_of_several_partitions_are_spooled_by_time_across_parts(bank, monkeypatch):
+    for name in ("kafka._PART_RECORD_COUNT", "kafka_log._POLL_RECORD_COUNT"):
+        monkeypatch.setattr(f"fedspectra.tables.sources.{name}", 10)
+    now, amounts = time.time(), range(180)
+    for start in amounts[::15]:
+        records = create_transfers(amounts[start : start + 15])
+        bank.cluster.send_records("transfers", records, start // 15 % 3, 200 - start, now)
+    bank.ingest_records([])
+    assert bank.read_amounts() == [*amounts]
+    assert len([*bank.directory.glob("spool/*/part-*")]) > 1
+
+
 def test_repeated_value_right_after_the_deleted_records_is_a_new_record(bank):
     bank.ingest_records(create_transfers([1]), age_seconds=90)
     bank.ingest_records(create_transfers([2]), age_seconds=30)

@@ -235,8 +235,7 @@ class KafkaSource:
             ranges = offsets.unpack_ranges()
             if any(start < log.ranges[index][0] for index, (start, _) in ranges.items()):
                 continue
-            messages = chain.from_iterable(log.iter_batches(ranges, _PART_RECORD_COUNT))
-            own = [each for each in messages if each.offset() < ranges[each.partition()][1]]
+            own = [*chain.from_iterable(log.iter_batches(ranges, _PART_RECORD_COUNT))]
             if len(own) == offsets.record_count:
                 decoded = decode_messages(own, spool.record.parts[name].max_cursor)
                 spool.write_part(name, self._remove_erased_rows(decoded, spool))

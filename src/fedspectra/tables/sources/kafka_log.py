@@ -14,6 +14,7 @@ import xxhash
 from confluent_kafka import KafkaError, KafkaException, TopicPartition
 
 from fedspectra.tables.erasures import EndBounds, LastRecord, TopicEnd
+from fedspectra.tables.sources.kafka_merge import PartitionBuffer, release_messages
 from fedspectra.tables.sources.spool import OffsetRanges, SpoolRecord, TopicState
 
 _POLL_TIMEOUT = 0.01
@@ -44,31 +45,46 @@ class TopicLog:
         }
 
     def iter_batches(self, ranges: OffsetRanges, record_count: int) -> Iterator[list[Any]]:
-        """Yield the messages of `ranges`, and possibly later ones, about `record_count` at once."""
+        """Yield the messages of `ranges`, about `record_count` at once, and the older ones first.
+
+        Partitions that are ahead are not fetched while too many messages wait for the others.
+        """
         consumer, deadline = self._consumer, time.monotonic() + self._timeout
-        unfinished = {index for index, (start, stop) in ranges.items() if start < stop}
-        consumer.assign([TopicPartition(self._topic, i, ranges[i][0]) for i in unfinished])
-        batch: list[Any] = []
-        while unfinished:
+        buffers = {index: PartitionBuffer(*each) for index, each in ranges.items()}
+        assigned, batch = set[int](), list[Any]()
+        consumer.unassign()
+        while unfinished := {index for index, each in buffers.items() if not each.is_finished}:
+            is_full = sum(map(len, buffers.values())) > max(record_count, _POLL_RECORD_COUNT)
+            needed = {index for index in unfinished if not buffers[index]}
+            needed |= set() if is_full else unfinished & assigned
+            if removed := assigned - needed:
+                consumer.incremental_unassign([TopicPartition(self._topic, i) for i in removed])
+            if added := needed - assigned:
+                consumer.incremental_assign(
+                    [TopicPartition(self._topic, i, buffers[i].next_offset) for i in added]
+                )
+            assigned = needed
             if messages := consumer.consume(_POLL_RECORD_COUNT, _BATCH_POLL_TIMEOUT):
                 deadline = time.monotonic() + self._timeout
             elif time.monotonic() > deadline:
                 raise TimeoutError(
-                    f"partitions {sorted(unfinished)} sent nothing for {self._timeout:g} s"
+                    f"partitions {sorted(assigned)} sent nothing for {self._timeout:g} s"
                 )
-            last_offsets = {}  # The consumer's positions may be those of an earlier assignment.
             for message in messages:
-                if (error := message.error()) is None:
-                    batch.append(message)
-                    last_offsets[message.partition()] = message.offset()
-                elif error.code() == KafkaError._PARTITION_EOF:
-                    unfinished.discard(message.partition())  # A transaction's marker is no message.
-                else:
+                if (error := message.error()) and error.code() != KafkaError._PARTITION_EOF:
                     check_consumer_error(error)
-            unfinished -= {i for i, offset in last_offsets.items() if offset + 1 >= ranges[i][1]}
-            if batch and (len(batch) >= record_count or not unfinished):
+                elif (index := message.partition()) not in assigned:
+                    continue
+                elif error:
+                    buffers[index].is_finished = True  # A transaction's marker is no message.
+                else:
+                    buffers[index].add_message(message)
+            batch += release_messages(buffers.values())
+            if len(batch) >= record_count:
                 yield batch
                 batch, deadline = [], time.monotonic() + self._timeout
+        if batch:
+            yield batch
 
     def describe_end(self, identity: str) -> TopicEnd:
         """Return the present end of the topic, whose spool has `identity`."""
