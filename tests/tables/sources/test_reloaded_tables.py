@@ -32,12 +32,14 @@ def create_labels(*pairs):
 class Bank:
     """Its labels table starts with one fraud label, of account 2."""
 
-    def __init__(self, directory, catalog, kind):
+    def __init__(self, directory, catalog, kind, format_version=2):
         self.directory, self.store = directory, GraphStore(directory / "graphs")
         self.table, labels = None, directory / "labels"
         if kind == "iceberg":
             self.table = catalog.create_table(
-                "fraud.labels", create_labels((1, 1)).schema.to_arrow()
+                "fraud.labels",
+                create_labels((1, 1)).schema.to_arrow(),
+                properties={"format-version": str(format_version)},
             )
             self.url = f"iceberg://lake/fraud.labels?uri={catalog.properties['uri']}"
             labels = parse_url(self.url)
@@ -95,6 +97,26 @@ def test_full_export_after_the_deletion_of_all_rows_applies(bank):
     for label in (1, 0, 1):
         bank.delete_labels("account_id > 0")
         bank.append_labels((1, label), (2, 1))
+        assert (bank.ingest_first_label(), bank.store.read_problems()) == (label, ())
+
+
+@pytest.mark.parametrize("is_each_ingested", [False, True])
+def test_appends_of_iceberg_version_1_keep_their_order(tmp_path, catalog, is_each_ingested):
+    bank = Bank(tmp_path, catalog, "iceberg", format_version=1)
+    for label in (1, 0, 1):
+        bank.append_labels((1, label))
+        assert not is_each_ingested or bank.ingest_first_label() == label
+    assert (bank.ingest_first_label(), bank.store.read_problems()) == (1, ())
+    expired_ids = [each.snapshot_id for each in bank.table.snapshots()[:-1]]
+    bank.table.maintenance.expire_snapshots().by_ids(expired_ids).commit()
+    bank.delete_labels("account_id = 2")  # The whole table is then read again.
+    assert (bank.ingest_first_label(), bank.store.read_problems()) == (1, ())
+    bank.append_labels((1, 0))
+    assert (bank.ingest_first_label(), bank.store.read_problems()) == (0, ())
+    with bank.table.transaction() as transaction:
+        transaction.upgrade_table_version(2)
+    for label in (1, 0):
+        bank.append_labels((1, label))
         assert (bank.ingest_first_label(), bank.store.read_problems()) == (label, ())
 
 

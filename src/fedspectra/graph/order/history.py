@@ -201,7 +201,8 @@ class RowHistory:
             first_arrival = old.position.first_arrival if old else arrival
             position = position._replace(first_arrival=first_arrival)
             if old and old.position.is_append:
-                position = position._replace(is_rewrite=False, is_append=True)
+                sequence = position.sequence or old.position.sequence  # Its commit can expire.
+                position = position._replace(sequence=sequence, is_rewrite=False, is_append=True)
             elif old and old.position.is_rewrite:  # The log does not show a reload.
                 position = position._replace(is_rewrite=True, is_append=False)
             parts.append(

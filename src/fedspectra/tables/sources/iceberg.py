@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from pyiceberg.catalog import Catalog, load_catalog
 from pyiceberg.manifest import DataFileContent, FileFormat, ManifestEntry, ManifestFile
 from pyiceberg.table import Table
-from pyiceberg.table.snapshots import Operation
+from pyiceberg.table.snapshots import Operation, ancestors_of
 from pyiceberg.transforms import IdentityTransform
 from pyiceberg.utils.config import Config
 
@@ -22,6 +22,7 @@ from fedspectra.tables.sources.objects import ObjectDirectory
 from fedspectra.tables.urls import Url, list_secrets, normalize_file_uri
 
 _CATALOG_TIMEOUT = 30.0
+_MAX_COMMIT_TIME = 1 << 44  # In Unix milliseconds.
 
 
 class _DataFile(NamedTuple):
@@ -76,7 +77,7 @@ class IcebergSource:
             if snapshot.summary is not None
         }
         append_ids, parts = _find_appends(table), []
-        for file in files:
+        for file, sequence in zip(files, _compute_sequences(table, files), strict=True):
             # Only an imported file can lack the columns of its partition.
             values = defaults | file.partition_values if is_mapped_by_name else defaults
             operation = None if file.snapshot_id is None else operations.get(file.snapshot_id)
@@ -84,7 +85,7 @@ class IcebergSource:
                 self._describe_file(file),
                 partition=tuple((field.name, values.get(field.field_id)) for field in fields),
                 relative_name=file.path.rpartition("/")[2],
-                sequence=file.sequence,
+                sequence=sequence,
                 is_rewrite=file.snapshot_id not in append_ids,
                 is_compaction=operation == Operation.REPLACE,
             )
@@ -177,6 +178,23 @@ class IcebergSource:
         if (part := stat_part(file.path)).size < 0:
             raise InputError(f"{self._url}: {file.path} is missing, or neither local nor in S3.")
         return part
+
+
+def _compute_sequences(table: Table, files: list[_DataFile]) -> list[int]:
+    """Return a number for each of `files` that ascends with its commit.
+
+    Format version 1 has the sequence number 0 for all, so its files get their snapshot's time,
+    unless that has expired. Those from after an upgrade of the format follow them.
+    """
+    if all(file.sequence for file in files):
+        return [file.sequence for file in files]
+    times, time_ms = dict[int | None, int](), 0
+    for snapshot in reversed([*ancestors_of(table.current_snapshot(), table.metadata)]):
+        times[snapshot.snapshot_id] = time_ms = max(time_ms + 1, snapshot.timestamp_ms)
+    return [
+        _MAX_COMMIT_TIME + file.sequence if file.sequence else times.get(file.snapshot_id, 0)
+        for file in files
+    ]
 
 
 def _find_appends(table: Table) -> set[int]:
