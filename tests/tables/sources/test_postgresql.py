@@ -77,6 +77,19 @@ def test_row_that_commits_after_a_later_one_is_read_by_the_next_update(database,
     assert database.list_parts(query)[:-1] == earlier_parts
 
 
+@pytest.mark.xfail(
+    reason="new rows are added at once, but deleted ones leave only by the refresh",
+    raises=AssertionError,
+    strict=True,
+)
+def test_row_that_a_transaction_deletes_and_inserts_is_spooled_once(database):
+    for _ in range(6):
+        database.execute(INSERT)
+        database.read_ids()
+    database.execute(f"DELETE FROM payments WHERE id = 2; {INSERT}")
+    assert database.read_ids() == [1, 3, 4, 5, 6, 7]
+
+
 @pytest.mark.parametrize("seed", range(6))
 def test_spool_equals_the_table_after_any_writes_and_interruptions(database, monkeypatch, seed):
     generator, query = (
