@@ -12,4 +12,6 @@ Found by a model. It remains after the fix of [the withdrawal of discarded versi
 
 **Cost.** From the eighth restore or skip since a rollback, a process requests one header, and one more for each 7. If the replicas have given up that header, the range stays merged.
 
+**Rerun** on real processes, with a learning rate of 1.0 before 8 of the 9 restores (one run each): the AUPRC on the bank's own labels fell from 0.977 to 0.064 before, and stays at 0.961.
+
 **Test.** `test_many_restores_pass_no_faulty_version_if_the_accepted_one_remains` and `test_bank_knows_the_range_of_every_restore` in `tests/client/scoring/test_version_histories.py`.

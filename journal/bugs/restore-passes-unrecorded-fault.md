@@ -16,7 +16,7 @@ Beyond 64 ranges, adjacent ones are merged instead of forgotten, since a busy ba
 also in a `serve` on a read-only state whose client has stopped. If the earlier version cannot be downloaded, or its features have left the graph, the lost versions are the reference.
 
 **Rerun** once on real processes, with a bank that was pinned throughout a learning rate of 1.0. The restored version had an AUPRC of 0.032 on the bank's own labels.
-The bank kept its lost version, with 0.978, and later passed a recovered one, with 0.942.
+The bank kept its lost version, with 0.978, and later passed a recovered one, with 0.942. Before the fix, its AUPRC fell from 0.954 to 0.038.
 
 **Test.** `test_restore_of_a_faulty_version_is_tested_although_no_rollback_followed_the_fault` in `tests/client/scoring/test_version_histories.py`.
 `test_restore_of_a_missed_version_is_not_compared_with_the_lost_ones` has the healthy backups.
