@@ -9,7 +9,11 @@ from fedspectra.coordinator import mailbox as mailbox_module
 from fedspectra.coordinator.api.context import ApiContext
 from fedspectra.coordinator.api.mailbox import post_forwarded_items
 from fedspectra.coordinator.mailbox import EXPIRY_SECONDS, Mailbox
-from fedspectra.coordinator.mailbox_forwarding import PEER_MAILBOX_PATH, PEER_MEMBERS_PATH
+from fedspectra.coordinator.mailbox_forwarding import (
+    PEER_MAILBOX_PATH,
+    PEER_MEMBERS_PATH,
+    MailboxRouter,
+)
 from fedspectra.protocol.errors import UnavailableError
 from fedspectra.protocol.kit import Enrollment
 from fedspectra.protocol.mailbox import (
@@ -235,3 +239,23 @@ async def test_starting_replica_refuses_a_forwarded_request(tmp_path, monkeypatc
                     ApiContext(replica), SimpleNamespace(read_body=AsyncMock(return_value=body))
                 )
         assert "a" not in replica.mailbox_router.mailbox
+
+
+async def test_substitute_keeps_the_items_until_their_host_knows_the_recipient():
+    async def forward_request(_, sender, request):
+        return host.handle_request(sender, request, banks.enrollments, 0)
+
+    async def return_items():
+        await router._return_items("host", "b", *substitute.peek_prompt_items("b", enrollments))
+
+    banks, host, router = Banks(), Mailbox(), MailboxRouter("substitute", None, None, dict)
+    substitute, enrollments = banks.mailbox, banks.enrollments
+    router.mailbox, router._forward_request = substitute, forward_request
+    banks.send_request("a", Item("b", b"1"))
+
+    await return_items()
+    host.add_members("abc", enrollments)
+    await return_items()
+
+    assert host.peek_prompt_items("b", enrollments)[0] == [Item("a", b"1")]
+    assert substitute.peek_prompt_items("b", enrollments)[0] == []

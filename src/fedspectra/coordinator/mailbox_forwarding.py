@@ -178,7 +178,10 @@ class MailboxRouter:
     async def _return_items(
         self, host: str, bank: ClientId, items: list[Item], last_serial: int
     ) -> None:
-        """Post the `items` for `bank` at `host`. They stay here if it does not answer."""
+        """Post the `items` for `bank` at `host`. They stay here if it accepts none.
+
+        A restarted host refuses them until it has copied the members.
+        """
         requests: defaultdict[ClientId, list[Item]] = defaultdict(list)
         for item in items:
             requests[item.bank].append(Item(bank, item.content))
@@ -188,7 +191,7 @@ class MailboxRouter:
                 for sender, each in requests.items()
             )
         )
-        if not replies or any(replies):
+        if not replies or any(reply and not reply.refused for reply in replies):
             if lost_count := sum(not reply or bool(reply.refused) for reply in replies):
                 logger.warning("%s refused the items of %d banks for %s", host, lost_count, bank)
             self.mailbox.remove_prompt_items(bank, last_serial)
