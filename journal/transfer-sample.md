@@ -61,3 +61,33 @@ The last was built (`graph/index/ranking.py`, `content_sample.py`):
 - Training has no seed for the sample any more, and a cutoff's sample is exactly that of the earlier graph.
 
 Given up: a late or undated payment of a hub was among the last 8 rows, and is now sampled by chance. No rule of the content alone can tell that it came last.
+
+### Costs
+
+CPU seconds on one core of a busy machine, old and new alternately, for the bank of `benchmarks.live_scores`. Ranges are over three runs.
+
+| | 20,000 accounts | 400,000 accounts, 6M rows | 1M accounts, one run |
+|---|---|---|---|
+| Load, with examples | 2.5-3.2 to 2.5-2.8 | 8.2-10.8 to 10.2-11.2 | 8.3 to 11.7 |
+| Epoch | 0.30-0.49 to 0.42-0.47 | 0.70-0.89 to 0.98-1.32 | 1.4 to 1.8 |
+| Pass | 0.09-0.14 to 0.12-0.15 | 2.1-2.5 to 2.7-3.3 | 4.1 to 4.2 |
+| First append | 1.2-1.5 to 1.4-1.7 | 0.90-0.95 to 0.96-1.1 | 1.2 to 1.4 |
+| Its scores | 0.45-0.60 to 0.58-0.70 | 1.9-2.0 to 2.3-2.5 | 2.9 to 4.1 |
+| Anonymous GiB | 0.49-0.51 to 0.51-0.52 | 0.71-0.72 to 0.75-0.77 | 0.73 to 0.76 |
+
+`serve` at 400,000 accounts on 4 cores, one run each: 0.55 to 0.59 ms of CPU per payment at 5,000 a second, with a p99 of 23 to 25 ms, and 442 to 365 ms beside the client.
+
+The hard cases, with 4M rows:
+
+- Accounts of about 100 incoming and 100 outgoing transfers, below the caches' threshold, take 2.2 times as long to sample.
+- One hub takes 49 to 69 ms at a process's first sample, and under 1 ms in later snapshots, or 3 ms with dates only. An early cutoff takes 75 ms. The old sample took 1 to 10 ms.
+- If most of a hub's transfers are copies, as without amounts and timestamps, its list has too few distinct hashes. Each snapshot then reads all rows, in 140 ms.
+  Listing distinct hashes would need a flag for hidden copies, and was not tried.
+
+AUPRC with late labels, for two seeds each. "Dense" is as above.
+
+| | By position | That model and its examples, by content | Retrained |
+|---|---|---|---|
+| `fraud_only`, seeds 10 and 11 | 0.590, 0.430 | 0.590, 0.429 | 0.598, 0.434 |
+| Dense | 0.359, 0.338 | 0.360, 0.342 | 0.379, 0.333 |
+| Dense, dates only | 0.308, 0.294 | 0.307, 0.304 | 0.317, 0.313 |
