@@ -8,7 +8,15 @@ import pytest
 from benchmarks.matching.network import START_TIME
 from fedspectra.coordinator.mailbox import Mailbox
 from fedspectra.protocol.evidence import DAY_SECONDS, Cursor
-from tests.support.matching import BANK_IDS, Consortium, create_payments, drop_rows, select_faulty
+from tests.support.matching import (
+    BANK_IDS,
+    Consortium,
+    copy_rows,
+    create_payments,
+    drop_rows,
+    restart_banks,
+    select_faulty,
+)
 
 STEP = pl.col("step")
 EVENT_STEP, PAUSE_STEP_COUNT = 45, 450
@@ -59,15 +67,13 @@ def test_restored_incident_ends_with_its_fault(has_restarted):
     assert incident.ended_at == pytest.approx(START_TIME + 25 * 300, abs=900)
 
 
-LONG_GAP = pytest.mark.xfail(reason="only the last 36 hours of a history are judged", strict=True)
-
-
 @pytest.mark.parametrize(
     ("periods", "restart_step"),
     [
         ([(10, 60)], 90),
         ([(10, 25), (55, 70)], 90),
-        pytest.param([(10, 25)], 520, marks=LONG_GAP),
+        ([(10, 25)], 520),
+        ([(10, 25), (55, 70)], 620),
     ],
     ids=str,
 )
@@ -90,14 +96,7 @@ def test_incident_from_the_history_stays_open_at_a_lower_rate():
     assert [each.is_open for each in consortium.get_incidents()["banka"]] == [True]
 
 
-UNRATED_DOWNTIME = pytest.mark.xfail(
-    reason="the peers' debits of a downtime of over 36 hours are no evidence, but date the end",
-    raises=AssertionError,
-    strict=True,
-)
-
-
-@pytest.mark.parametrize("restart_step", [90, pytest.param(470, marks=UNRATED_DOWNTIME)])
+@pytest.mark.parametrize("restart_step", [90, 470])
 def test_incident_of_lost_credits_does_not_end_before_its_fault(restart_step):
     last_faulty_step, last_step = restart_step - 30, restart_step + 45
     changes = {"banka": FAULTS["lost_credits"](last_faulty_step)}
@@ -106,3 +105,31 @@ def test_incident_of_lost_credits_does_not_end_before_its_fault(restart_step):
     consortium.network.restart_bank("banka")
     ((incident,),) = consortium.run_steps(last_step).get_incidents().values()
     assert incident.ended_at >= START_TIME + (last_faulty_step - 3) * 300
+
+
+@pytest.mark.parametrize("last_faulty_step", [36, 110])
+def test_restart_while_closed_neither_closes_nor_backdates_lost_credits(last_faulty_step):
+    is_closed = pl.any_horizontal(pl.col("src_bank", "dst_bank") == "banka")
+    payments = create_payments(4, 150, 110).remove(is_closed & STEP.is_between(50, 75))
+    changes = {"banka": FAULTS["lost_credits"](last_faulty_step)}
+    consortium = restart_banks(Consortium(changes, payments).run_steps(30), 70)
+    ((incident,),) = consortium.run_steps(110).get_incidents().values()
+    expected_end = pytest.approx(START_TIME + 36 * 300, abs=900)
+    assert incident.ended_at == (expected_end if last_faulty_step == 36 else None)
+
+
+def test_fault_of_a_peer_during_a_long_downtime_does_not_extend_an_incident():
+    changes = {"banka": drop_rows(0.3, 10, 40), "bankb": copy_rows(0.8, 100, 160, 1)}
+    consortium = Consortium(changes, create_payments(4, 150, 640)).run_steps(24)
+    consortium.step = 620
+    consortium.network.restart_bank("banka")
+    (incident,) = consortium.run_steps(640).get_incidents()["banka"]
+    assert incident.ended_at == pytest.approx(START_TIME + 40 * 300, abs=900)
+
+
+def test_incident_ends_at_its_last_verdict_if_no_history_has_its_fault():
+    consortium = Consortium({"banka": drop_rows(0.3, 10, 60)}, create_payments(4, 100, 2400))
+    consortium.run_steps(24).step = 2370
+    consortium.network.restart_bank("banka")
+    (incident,) = consortium.run_steps(2400).get_incidents()["banka"]
+    assert incident.ended_at == pytest.approx(START_TIME + 24 * 300, abs=900)

@@ -10,28 +10,13 @@ from fedspectra.protocol.evidence import DAY_SECONDS
 from tests.support.matching import (
     BANK_IDS,
     Consortium,
+    copy_rows,
     create_payments,
     drop_rows,
-    select_faulty,
+    restart_banks,
 )
 
 STEP = pl.col("step")
-
-
-def copy_rows(*arguments):
-    return lambda rows: pl.concat([rows, rows.filter(select_faulty(*arguments))])
-
-
-def restart_banks(consortium, last_step, bank_ids=("banka",)):
-    """Keep `bank_ids` stopped up to `last_step`, and run their start in the step after it."""
-    stopped = {name: consortium.series.pop(name) for name in bank_ids}
-    consortium.run_steps(last_step).series.update(stopped)
-    for name in bank_ids:
-        consortium.network.restart_bank(name)
-    for _ in range(3):  # Clients also exchange between their rounds, until the pairs have started.
-        consortium.step = last_step + 1
-        consortium.run_steps(last_step + 1)
-    return consortium
 
 
 @pytest.mark.parametrize("last_stopped_step", [7, 8, 20])

@@ -48,6 +48,10 @@ def drop_rows(*arguments):
     return lambda rows: rows.filter(~select_faulty(*arguments))
 
 
+def copy_rows(*arguments):
+    return lambda rows: pl.concat([rows, rows.filter(select_faulty(*arguments))])
+
+
 class Consortium:
     """Banks with their side of `payments`, after the function that `changes` has for each."""
 
@@ -100,3 +104,15 @@ class Consortium:
 
     def get_incidents(self):
         return {name: state.incidents for name, state in self.states.items() if state.incidents}
+
+
+def restart_banks(consortium, last_step, bank_ids=("banka",)):
+    """Keep `bank_ids` stopped up to `last_step`, and run their start in the step after it."""
+    stopped = {name: consortium.series.pop(name) for name in bank_ids}
+    consortium.run_steps(last_step).series.update(stopped)
+    for name in bank_ids:
+        consortium.network.restart_bank(name)
+    for _ in range(3):  # Clients also exchange between their rounds, until the pairs have started.
+        consortium.step = last_step + 1
+        consortium.run_steps(last_step + 1)
+    return consortium

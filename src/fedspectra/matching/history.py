@@ -17,6 +17,7 @@ from fedspectra.matching.ledger import (
     MATCH,
     OWN,
     PEER,
+    PROMPT,
     PROMPT_SLOTS,
     REFERENCE,
     ROW,
@@ -112,6 +113,9 @@ def learn_pair(
     rows, matches = matched[kind]
     unmatched_rows = rows[np.isin(rows["state"], (UNMATCHED, DISCARDED))]
     offset = _find_offset(matches)
+    if offset and abs(offset) > _OFFSET_SPREAD_SLOTS:
+        _mark_prompt_rows(rows, offset)
+        counts[kind] = _count_rows(rows, slot, excluded_slots)
     return PairHistory(
         kind, counts[kind], keyless_shares, unmatched_rows, row_count, offset, None, matches, rows
     )
@@ -213,6 +217,16 @@ def _find_offset(matches: Records) -> int | None:
     return int(differences[start + counts[start] // 2])
 
 
+def _mark_prompt_rows(rows: Records, offset: int) -> None:
+    """Make those `DELAYED` ones of a pair's matched `rows` `PROMPT` that only `offset` delays."""
+    aligned = rows.copy()
+    aligned["slot"] -= offset * (rows["holder"] == PEER)
+    aligned["position"] = np.arange(len(rows))
+    aligned, _ = match_history(aligned)
+    indices = aligned["position"][aligned["state"] == PROMPT]
+    rows["state"][indices[rows["state"][indices] == DELAYED]] = PROMPT
+
+
 def _compute_matched_shares(counts: NDArray[np.float32]) -> NDArray[np.float64]:
     """Return the matched share of `counts` by the bank's direction, or 0 if too few rows match."""
     by_holder = counts.sum(axis=(0, 4))
@@ -235,15 +249,10 @@ def _compute_keyless_shares(
     return float(own), float(peer)
 
 
-def _count_rows(
-    history: Records, slot: int, excluded_slots: Sequence[range]
-) -> NDArray[np.float32]:
-    """Return the counts of a matched `history` that ends at `slot`, in `COUNTS_SHAPE`.
-
-    Only the period that both banks cover counts, without `excluded_slots`. The matched rows show
-    that period, so the two banks' timestamps need not agree.
-    """
-    slots, states, is_counted = history["slot"], history["state"], np.zeros(len(history), np.bool_)
+def find_covered_rows(history: Records, slot: int) -> NDArray[np.bool_]:
+    """Return whether each row of a matched `history` that ends at `slot` is in the period that both
+    banks cover. The matched rows show that period, so the two banks' timestamps need not agree."""
+    slots, states, is_covered = history["slot"], history["state"], np.zeros(len(history), np.bool_)
     for holder in (OWN, PEER):
         is_held = (history["holder"] == holder) & (states != DISCARDED)
         if len(matched := slots[is_held & (states != UNMATCHED)]):
@@ -251,7 +260,18 @@ def _count_rows(
             first = max(matched[trimmed_count], slots[history["holder"] != holder][0])
             first, last = first + _START_MARGIN_SLOTS, matched[-1 - trimmed_count]
             last = min(last, slot - END_MARGIN_SLOTS)
-            is_counted |= is_held & (slots >= first) & (slots <= last)
+            is_covered |= is_held & (slots >= first) & (slots <= last)
+    return is_covered
+
+
+def _count_rows(
+    history: Records, slot: int, excluded_slots: Sequence[range]
+) -> NDArray[np.float32]:
+    """Return the counts of a matched `history` that ends at `slot`, in `COUNTS_SHAPE`.
+
+    Only the rows of `find_covered_rows` count, without `excluded_slots`.
+    """
+    slots, states, is_counted = history["slot"], history["state"], find_covered_rows(history, slot)
     for excluded in excluded_slots:
         is_counted &= (slots < excluded.start) | (slots >= excluded.stop)
     if is_counted.any() and np.ptp(slots[is_counted]) < _MIN_COUNTED_SLOTS:

@@ -22,6 +22,7 @@ from fedspectra.matching.evidence import (
     sum_ratios,
 )
 from fedspectra.matching.expectations import EPISODE, Expectations, rate_rows
+from fedspectra.matching.fault_ends import find_last_faulty_index, select_dating_rows
 from fedspectra.matching.history import NO_MATCHES, NO_ROWS, KnownFaults, PairHistory
 from fedspectra.matching.history_faults import find_history_faults
 from fedspectra.matching.lags import PairLags
@@ -39,7 +40,14 @@ from fedspectra.matching.ledger import (
 )
 from fedspectra.matching.parameters import Parameters
 from fedspectra.matching.progress import ExportProgress
-from fedspectra.matching.shares import CODE_COUNT, SHARES, SHARES_SHAPE, encode_shares, pool_shares
+from fedspectra.matching.shares import (
+    CODE_COUNT,
+    SHARES,
+    SHARES_SHAPE,
+    clear_empty_bins,
+    encode_shares,
+    pool_shares,
+)
 from fedspectra.matching.unjudged import UnjudgedPeriod, select_unjudged_rows
 from fedspectra.protocol.evidence import SLOTS_PER_DAY
 
@@ -88,6 +96,10 @@ class Matcher:
         for slots in unjudged.exports:
             self._progress.hold_slots(slots)
         self._start_slot, self._judged_slot = slot, unjudged.judged_slot
+        self._window_slot = max(unjudged.judged_slot, slot - WINDOW_SLOTS)
+        """The histories' rows after this slot enter the ledger."""
+        self._dating_rows: list[Records] = []
+        """The results of `select_dating_rows`, until the `open_faults` have ended."""
         self._unjudged_until = -WINDOW_SLOTS
         """The latest slot in which a history has added rows to the ledger."""
         self._lags, self._collectors = PairLags(), collectors
@@ -125,10 +137,16 @@ class Matcher:
         """
         peer_count, slot = max(pairs) + 1, self._slot
         is_starting = present_slot <= self._start_slot + _BATCH_SLOT_COUNT
+        first_peers = pairs.keys() - self._first_lags.keys() if is_starting else set()
+        if any(each.known_fault for each in self._states):
+            self._dating_rows += [
+                select_dating_rows(pairs[peer], self._judged_slot, present_slot, idle_slot_count)
+                for peer in sorted(first_peers)
+            ]
         pairs = {
             peer: select_unjudged_rows(
                 pair,
-                self._judged_slot if is_starting and peer not in self._first_lags else None,
+                self._window_slot if peer in first_peers else None,
                 present_slot,
                 idle_slot_count,
             )
@@ -175,6 +193,7 @@ class Matcher:
     def backdate_start(self, slot_count: int) -> None:
         """Record that the bank's history had ended `slot_count` slots before the first slot."""
         self._judged_slot -= slot_count
+        self._window_slot -= slot_count
         self._progress.export_slot -= slot_count
         self._progress.hold_slots(range(self._start_slot - slot_count + 1, self._start_slot + 1))
         for peer, (own_lag, peer_lag) in self._first_lags.items():
@@ -292,15 +311,14 @@ class Matcher:
             pool_shares(self._peer_shares, self._peer_slots > 0),
             self._peer_episodes,
         )
-        rate_rows(rows, expectations, parameters)
-        has_fault = self._states[OWN].is_open or self._states[OWN].known_fault is not None
-        settled_slot = self._collectors.find_settled_slot()
-        exclude_collections(rows, self._collectors.counts, settled_slot, has_fault)
+        self._rate_rows(rows, expectations)
         episodes = find_episodes(rows, slot, len(self._counts), self._ratio_table, parameters)
         self._assessed_slot, self._episodes = slot, tuple(episodes)
         shares = encode_shares(rows, slot, watermarks, late_shares[CREDIT])
         self._shares = shares.tobytes()
-        ratios = self._sum_ratios(expectations, _NO_PEER)
+        ratios = self._sum_ratios(rows, expectations, _NO_PEER)
+        if not any(each.known_fault for each in self._states):
+            self._dating_rows = []
         return {
             holder: self._find_fault(holder, ratios, expectations)
             for holder, state in enumerate(self._states)
@@ -308,11 +326,21 @@ class Matcher:
             or (state.known_fault and self.has_baseline)
         }
 
-    def _sum_ratios(self, expectations: Expectations, excluded_peer: int) -> NDArray[np.float32]:
-        parameters, rows = self._parameters, self._ledger.rows
+    def _rate_rows(self, rows: Records, expectations: Expectations) -> Records:
+        """Apply `rate_rows` and `exclude_collections` to `rows`, and return them."""
+        rate_rows(rows, expectations, self._parameters)
+        has_fault = self._states[OWN].is_open or self._states[OWN].known_fault is not None
+        settled_slot = self._collectors.find_settled_slot()
+        exclude_collections(rows, self._collectors.counts, settled_slot, has_fault)
+        return rows
+
+    def _sum_ratios(
+        self, rows: Records, expectations: Expectations, excluded_peer: int
+    ) -> NDArray[np.float32]:
+        parameters = self._parameters
         if self._slot < self._unjudged_until + parameters.unreported_slots:
             # Peers that have started too have not yet reported their own faults in these rows.
-            slot_count = max(self._slot - self._judged_slot, parameters.unreported_slots)
+            slot_count = max(self._slot - self._window_slot, parameters.unreported_slots)
             parameters = parameters._replace(unreported_slots=slot_count)
         return sum_ratios(rows, expectations, self._ratio_table, excluded_peer, parameters)
 
@@ -354,9 +382,7 @@ class Matcher:
         known = state.revise_known_fault(slot, ratios)
         alarm = state.find_alarm(slot, ratios, limits, weight, known)
         if known and alarm.has_ended and known.slot <= self._start_slot + _BATCH_SLOT_COUNT:
-            # The fault can have ended before the start, at any time since the last verdict.
-            judged = known._replace(slot=self._judged_slot)
-            earlier = state.find_alarm(slot, ratios, limits, weight, judged)
+            earlier = self._search_unjudged_period(holder, known, expectations, limits, weight)
             alarm = earlier if earlier.has_ended else alarm
         if alarm.direction != NO_ALARM:
             period = slot - alarm.age, slot - alarm.last_age
@@ -376,7 +402,7 @@ class Matcher:
             elif not state.is_open and is_refuted(counts, excess, evidence, parameters):
                 alarm, fault = Alarm(), None
             else:
-                ratios = self._sum_ratios(expectations, int(evidence.argmax()))
+                ratios = self._sum_ratios(rows, expectations, int(evidence.argmax()))
                 ratios, others_weight = ratios[holder], weight * parameters.single_peer_factor
                 if not state.confirm_alarm(slot, ratios[: alarm.age + 1], limits, others_weight):
                     alarm, fault = Alarm(), None
@@ -390,6 +416,39 @@ class Matcher:
                 fault = Fault(latest.rate, slot - latest.onset, latest.direction)
         state.record_alarm(slot, alarm)
         return fault
+
+    def _search_unjudged_period(
+        self,
+        holder: int,
+        known: KnownFault,
+        expectations: Expectations,
+        limits: NDArray[np.float64],
+        weight: float,
+    ) -> Alarm:
+        """Return the alarm if `known` can have ended at any time since the last verdict."""
+        state, parameters, slot = self._states[holder], self._parameters, self._slot
+        # The shares of a peer that was stopped too do not cover the ages of the downtime.
+        expectations = expectations._replace(peer_shares=clear_empty_bins(expectations.peer_shares))
+        rows = self._rate_rows(self._ledger.rows.copy(), expectations)
+        ratios = self._sum_ratios(rows, expectations, _NO_PEER)[holder]
+        end_slot, oldest_slot = self._judged_slot, slot - WINDOW_SLOTS + 1
+        if end_slot < oldest_slot:
+            rows, rate_index = (
+                np.concatenate([NO_ROWS, *self._dating_rows]),
+                find_rate_index(known.rate),
+            )
+            end_slot += find_last_faulty_index(
+                rows[(rows["holder"] == holder) & (rows["direction"] == known.direction)],
+                self._baseline.shares[:, holder, known.direction, 0],
+                self._ratio_table[..., rate_index],
+                ratios[::-1, known.direction, rate_index],
+                oldest_slot - end_slot,
+                parameters.alarm_level,
+            )
+        if end_slot >= oldest_slot:
+            return state.find_alarm(slot, ratios, limits, weight, known._replace(slot=end_slot))
+        alarm = state.find_alarm(slot, ratios, limits, weight, None)
+        return Alarm(last_age=slot - end_slot) if alarm == Alarm() else alarm
 
 
 def _extend_array(array: NDArray[Any], length: int) -> NDArray[Any]:

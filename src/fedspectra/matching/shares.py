@@ -45,6 +45,17 @@ def pool_shares(codes: NDArray[np.uint8], has_status: NDArray[np.bool_]) -> NDAr
     return pooled
 
 
+def clear_empty_bins(codes: NDArray[np.uint8]) -> NDArray[np.uint8]:
+    """Return the `codes` of each peer, with an `IN_FLIGHT` of 0 in the bins beyond its oldest rows.
+
+    The pair's baseline, which counts delayed debits as failed, then applies to those ages.
+    """
+    cleared = codes.copy()
+    in_flight = cleared[:, IN_FLIGHT, ::-1]
+    in_flight[np.logical_and.accumulate(in_flight == CODE_COUNT - 1, axis=1)] = 0
+    return cleared
+
+
 @compile_kernel
 def encode_shares(
     rows: Records, slot: int, peer_watermarks: NDArray[np.int64], late_shares: NDArray[np.float64]

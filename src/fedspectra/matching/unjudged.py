@@ -20,7 +20,7 @@ class UnjudgedPeriod(NamedTuple):
 
     judged_slot: int
     exports: list[range]
-    """The slots that each part of the period has added."""
+    """The slots that each part of the period has added, within the last `WINDOW_SLOTS`."""
 
 
 def find_unjudged_period(
@@ -33,15 +33,17 @@ def find_unjudged_period(
     if judged_time is None:
         times = find_time_range(graph, new_row_start, graph.snapshot_row_count)
         judged_time = times[0] if times else latest_time
-    judged_time = min(max(judged_time, latest_time - WINDOW_SLOTS * SLOT_SECONDS), latest_time)
-    end_times = [judged_time, latest_time]
+    judged_time = min(judged_time, latest_time)
+    start_time = max(judged_time, latest_time - WINDOW_SLOTS * SLOT_SECONDS)
+    end_times = [start_time, latest_time]
     for part in reversed(graph.transfer_parts):
         if times := find_time_range(graph, part.start, part.stop):
-            if times[1] <= judged_time:
+            if times[1] <= start_time:
                 break
             end_times.append(min(times[1], latest_time))
     slots = sorted({slot - round((latest_time - each) / SLOT_SECONDS) for each in end_times})
-    return UnjudgedPeriod(slots[0], [range(i + 1, j + 1) for i, j in pairwise(slots)])
+    judged_slot = slot - round((latest_time - judged_time) / SLOT_SECONDS)
+    return UnjudgedPeriod(judged_slot, [range(i + 1, j + 1) for i, j in pairwise(slots)])
 
 
 def select_unjudged_rows(
