@@ -447,7 +447,8 @@ class Matcher:
             )
         if end_slot >= oldest_slot:
             return state.find_alarm(slot, ratios, limits, weight, known._replace(slot=end_slot))
-        alarm = state.find_alarm(slot, ratios, limits, weight, None)
+        # A return after so long needs the evidence of a new fault.
+        alarm = AlarmState(parameters).find_alarm(slot, ratios, limits, weight, None)
         return Alarm(last_age=slot - end_slot) if alarm == Alarm() else alarm
 
 
