@@ -103,3 +103,19 @@ def test_large_batch_with_a_later_value_date_does_not_advance_the_feed(tmp_path)
     bank.run_steps(1, add_batch)
     bank.run_steps(12)
     assert bank.describe_incidents() == []
+
+
+def test_late_posting_with_rows_that_are_slightly_ahead_does_not_advance_the_feed(tmp_path):
+    def add_posting(rows):
+        debits = rows.filter(SRC % 2 == 0)
+        offsets = [*range(150, 600, 50), *range(-DAY, -3600, 2000)]
+        copies = [debits.with_columns(TIME + n, pl.col("amount") + abs(n)) for n in offsets]
+        return pl.concat([rows, *copies])
+
+    bank = RunningBank(tmp_path)
+    bank.run_steps(6)
+    for _ in range(6):
+        (entry,) = bank.run_steps(1, add_posting)
+        assert entry.feed.latest_time == bank.time
+    bank.run_steps(12)
+    assert bank.describe_incidents() == []

@@ -144,6 +144,10 @@ class Arrivals(msgspec.Struct, kw_only=True):
                 ends = [float(punctual[-1])]
             elif ends and _precedes_future_batch(punctual, recent):
                 ends = [min(ends[-1], float(punctual[-1]))]
+            # The times of a late posting are its originators', also those that are slightly ahead.
+            is_posting = 2 * len(recent) < len(times) and len(punctual) >= _MIN_CLOCK_ROW_COUNT
+            if ends and is_posting and delay > 0:
+                ends = [min(ends[-1], self.end + delay)]
             future = recent[recent > max([self.end, *ends])]
             is_candidate = len(future) == len(recent)
             self.unconfirmed_end = find_extent(future)[1] if is_candidate else None
