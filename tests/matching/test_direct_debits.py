@@ -42,6 +42,25 @@ def test_rare_collectors_flag_no_payer_and_hide_no_drop(has_fault):
     assert list(incidents) == ["bankf"] * has_fault
 
 
+@pytest.mark.parametrize("has_fault", [False, True])
+def test_rare_collectors_flag_no_bank_that_exports_late_and_hide_no_phantoms(has_fault):
+    is_collection = (pl.col("dst_bank") == "banka") & (REFERENCE % 14 == 0)
+    payments = create_payments(6, 200, 100).with_columns(
+        dst=pl.when(is_collection).then(5000 + REFERENCE % 99_991).otherwise("dst")
+    )
+
+    def export_late(rows):
+        added = rows.filter(select_faulty(0.4 * has_fault, 30, 100))
+        added = added.with_columns(end_to_end_id=REFERENCE + 1, amount=pl.col("amount") + 1)
+        return pl.concat([rows, added]).with_columns(step=(TRUE_STEP + 20).clip(0))
+
+    changes = {name: book_at_settlement(name, is_collection, -10) for name in BANK_IDS}
+    incidents = (
+        Consortium(changes | {"banka": export_late}, payments).run_steps(100).get_incidents()
+    )
+    assert list(incidents) == ["banka"] * has_fault
+
+
 def test_originator_timestamps_turn_no_pending_direct_debits_into_a_fault_of_the_history():
     is_collection, is_batch = REFERENCE % 5 == 0, REFERENCE % 5 == 1
     changes = {

@@ -87,7 +87,6 @@ def test_incident_ends_with_the_last_faulty_slot_of_a_downtime(periods, restart_
     assert incident.ended_at == pytest.approx(START_TIME + periods[-1][1] * 300, abs=900)
 
 
-@pytest.mark.xfail(reason="the rows refute only the known rate", raises=AssertionError, strict=True)
 def test_incident_from_the_history_stays_open_at_a_lower_rate():
     is_recent = pl.col("timestamp") > START_TIME - 2 * DAY_SECONDS
     is_copied = (select_faulty(0.12, 0, 0) & is_recent) | select_faulty(0.02, 1, 80)
@@ -133,3 +132,18 @@ def test_incident_ends_at_its_last_verdict_if_no_history_has_its_fault():
     consortium.network.restart_bank("banka")
     (incident,) = consortium.run_steps(2400).get_incidents()["banka"]
     assert incident.ended_at == pytest.approx(START_TIME + 24 * 300, abs=900)
+
+
+@pytest.mark.parametrize("last_faulty_step", [30, 70])
+def test_incident_that_closes_after_a_restart_and_a_weekend_covers_its_fault(last_faulty_step):
+    pause_step = max(last_faulty_step, 41)
+    delay = PAUSE_STEP_COUNT * 2 * (STEP > pause_step)
+    payments = create_payments(4, 150, 100).with_columns(
+        pl.col("timestamp") + 300 * delay, STEP + delay
+    )
+    consortium = Consortium({"banka": drop_rows(0.3, 10, last_faulty_step)}, payments).run_steps(24)
+    restart_banks(consortium, 40).run_steps(pause_step)
+    consortium.run_steps(pause_step + 2 * PAUSE_STEP_COUNT, stride=9)
+    ((incident,),) = consortium.run_steps(100 + 2 * PAUSE_STEP_COUNT).get_incidents().values()
+    assert incident.ended_at >= START_TIME + (last_faulty_step - 3) * 300
+    assert last_faulty_step > 40 or incident.ended_at <= START_TIME + (last_faulty_step + 3) * 300

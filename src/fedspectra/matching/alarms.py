@@ -15,6 +15,8 @@ from fedspectra.matching.ledger import BATCH, CREDIT, DEBIT, WINDOW_SLOTS
 from fedspectra.matching.parameters import Parameters
 
 NO_ALARM = _NO_AGE = -1
+_MIN_EVIDENCE = 0.01
+"""A smaller sum of log likelihood ratios favors no fault."""
 
 
 class Alarm(NamedTuple):
@@ -41,6 +43,8 @@ class KnownFault(NamedTuple):
     rate: float
     slot: int
     onset: int
+    is_from_history: bool = False
+    """Whether `rate` is a mean of whole days, so that the live rows can have a far lower one."""
 
     def get_age(self, slot: int) -> int:
         """Return the age in `slot` from which the window's rows can show the fault's end."""
@@ -78,19 +82,28 @@ class AlarmState:
         parameters, known = self._parameters, Alarm()
         if fault:
             known = Alarm(fault.direction, find_rate_index(fault.rate), fault.get_age(slot))
+        is_from_history = bool(fault and fault.is_from_history)
         recovery_slots = parameters.recovery_slots
         if self.is_open and self._is_intermittent:
             recovery_slots = parameters.intermittent_recovery_slots
         ratios = ratios[: max(slot - self.end_slot, known.age + 1)]
         level = self._get_level(slot) / weight
-        return _find_alarm(ratios, limits, level, recovery_slots, known, parameters)
+        return _find_alarm(
+            ratios, limits, level, recovery_slots, known, is_from_history, parameters
+        )
 
-    def revise_known_fault(self, slot: int, ratios: NDArray[np.float32]) -> KnownFault | None:
+    def revise_known_fault(
+        self, slot: int, ratios: NDArray[np.float32], limits: NDArray[np.float64], weight: float
+    ) -> KnownFault | None:
         """Return `known_fault`, which passes to the debits if their `ratios` alone show it.
 
-        Release 0.4 has not recorded the direction of a fault.
+        Release 0.4 has not recorded the direction of a fault. Its `slot` advances with the window
+        while `ratios` show it, so that it cannot end before rows that have expired since.
         """
         if fault := self.known_fault:
+            oldest_slot = slot - WINDOW_SLOTS + 1
+            if fault.slot < oldest_slot and self.confirm_alarm(slot, ratios, limits, weight):
+                fault = self.known_fault = fault._replace(slot=oldest_slot)
             sums = ratios[: fault.get_age(slot) + 1, :, find_rate_index(fault.rate)].sum(axis=0)
             if sums[CREDIT] < 0 and sums[DEBIT] > self._parameters.episode_level:
                 self.known_fault = fault._replace(direction=DEBIT)
@@ -101,7 +114,7 @@ class AlarmState:
     ) -> bool:
         """Return whether `ratios` reach the level of an alarm at any time, as in `find_alarm`."""
         level = self._get_level(slot) / weight
-        alarm = _find_alarm(ratios, limits, level, WINDOW_SLOTS, Alarm(), self._parameters)
+        alarm = _find_alarm(ratios, limits, level, WINDOW_SLOTS, Alarm(), False, self._parameters)
         return alarm.direction != NO_ALARM
 
     @property
@@ -135,6 +148,7 @@ def _find_alarm(
     alarm_level: float,
     recovery_slots: int,
     known: Alarm,
+    is_from_history: bool,
     parameters: Parameters,
 ) -> Alarm:
     """Return the present alarm, whose direction is `NO_ALARM` if there is none.
@@ -148,12 +162,14 @@ def _find_alarm(
         alarm_level: The sum that starts an alarm.
         recovery_slots: The least slots without evidence after which it ends.
         known: A fault that was open at its age, and lasts until there is evidence of its end.
+        is_from_history: Whether `known` also lasts while the later rows favor any other rate.
     """
     rate_count = ratios.shape[2]
     sums, debit_sums = np.zeros((2, rate_count)), np.zeros(rate_count)
     # The sums without limits estimate the rate, the onset and the end.
     totals, peaks = np.zeros((2, rate_count)), np.zeros((2, rate_count))
     onsets, peak_ages = np.zeros((2, rate_count)), np.zeros((2, rate_count))
+    later_sums = np.zeros(rate_count)  # By rate: the evidence since the alarm's peak.
     alarm, best, ended_age, debit_limit = NO_ALARM, 0, _NO_AGE, parameters.debit_slot_limit
     for age in range(len(ratios) - 1, -1, -1):
         if age == known.age and known.direction != NO_ALARM:
@@ -181,12 +197,26 @@ def _find_alarm(
             if not was_alarmed:  # An earlier peak was no alarm.
                 peaks[:], peak_ages[:] = totals, age
             best = int(np.argmax(peaks[alarm]))
+            if is_from_history and age <= known.age:
+                for rate in range(rate_count):
+                    later_sums[rate] += _limit_ratio(ratios[age, alarm, rate], limit)
+                if later_sums.max() >= alarm_level and peak_ages[alarm, best] != age:
+                    # The fault continues at another rate.
+                    peak, onset = peaks[alarm, best], onsets[alarm, best]
+                    best = int(np.argmax(later_sums))
+                    totals[alarm, best] = peaks[alarm, best] = peak + _MIN_EVIDENCE
+                    onsets[alarm, best], peak_ages[alarm, best] = onset, age
+                if peak_ages[alarm, best] == age:
+                    later_sums[:] = 0
             # The rate can be too high, or vary, so the next lower one must be refuted too.
             falls, lower = peaks[alarm] - totals[alarm], max(best - 1, 0)
             fall = min(falls[best], max(2 * falls[lower], falls[best] / 3))
-            if fall > parameters.recovery_level and peak_ages[alarm, best] - age >= recovery_slots:
+            is_refuted = fall > parameters.recovery_level and later_sums.max() < _MIN_EVIDENCE
+            # The first exports after a start can be late, so they cannot show a low rate.
+            is_refuted &= not (is_from_history and 0 <= known.age - age < 2 * recovery_slots)
+            if is_refuted and peak_ages[alarm, best] - age >= recovery_slots:
                 alarm, ended_age = NO_ALARM, int(peak_ages[alarm, best])
-                sums[:], debit_sums[:], totals[:] = 0, 0, 0
+                sums[:], debit_sums[:], totals[:], later_sums[:] = 0, 0, 0, 0
     if alarm == NO_ALARM:
         return Alarm(NO_ALARM, 0, 0, ended_age)
     return Alarm(alarm, best, int(onsets[alarm, best]), int(peak_ages[alarm, best]))

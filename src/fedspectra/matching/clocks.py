@@ -74,6 +74,10 @@ class DataClock:
         """Whether the appends contradict `time`, so that it must be found again."""
         return self._stale_append_count >= _MAX_STALE_APPEND_COUNT
 
+    def count_idle_slots(self, slot: int) -> int:
+        """Return the slots up to `slot` in which no live row has advanced `time`."""
+        return slot - self._slot
+
     def backdate_start(self, graph: Graph, slot: int) -> int:
         """Return by how many slots `time` was reached before the slot that the clock has for it.
 

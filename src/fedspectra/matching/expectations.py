@@ -48,10 +48,11 @@ class Expectations(NamedTuple):
     """The present slot."""
     baseline: Baseline
     export_gaps: NDArray[np.float64]
+    export_delay: int
     latest_slot: int
     is_due: NDArray[np.bool_]
     late_shares: NDArray[np.float64]
-    """With the three fields before it, the bank's `ExportProgress`."""
+    """With the four fields before it, the bank's `ExportProgress`."""
     pair_late_shares: NDArray[np.float64]
     """See `PairLags.compute_late_shares`."""
     lags: NDArray[np.int64]
@@ -88,7 +89,10 @@ class _Group(NamedTuple):
 @compile_kernel
 def rate_rows(rows: Records, expectations: Expectations, parameters: Parameters) -> None:
     """Set the `series`, the `share_code` and the `limit_code` of `rows`."""
-    batch_shares, volume_factors, leading_factors = _describe_slots(rows, expectations, parameters)
+    own_delays = expectations.export_gaps - 1 + expectations.export_delay
+    batch_shares, volume_factors, leading_factors = _describe_slots(
+        rows, expectations, own_delays, parameters
+    )
     peer_credits, stop = np.zeros((WINDOW_SLOTS, 2, 2)), 0
     backlog_age = np.append(0, np.flatnonzero(~expectations.is_due))[-1]
     while stop < len(rows):
@@ -101,7 +105,7 @@ def rate_rows(rows: Records, expectations: Expectations, parameters: Parameters)
                 break
             row["series"], row["limit_code"] = NO_SERIES, CODE_COUNT - 1
             matched_count += _is_matched_credit(row)
-            batch_count += _is_batch_credit(row, expectations.export_gaps[age], expectations.lags)
+            batch_count += _is_batch_credit(row, own_delays[age], expectations.lags)
             stop += 1
         due_age = _get_due_age(first, expectations)
         if due_age < 0:
@@ -218,7 +222,10 @@ def _get_excess(row: np.void, expectations: Expectations) -> float:
 
 @compile_kernel
 def _describe_slots(
-    rows: Records, expectations: Expectations, parameters: Parameters
+    rows: Records,
+    expectations: Expectations,
+    own_delays: NDArray[np.float64],
+    parameters: Parameters,
 ) -> tuple[NDArray[np.float64], NDArray[np.float64], NDArray[np.float64]]:
     """Return the `batch_share`, the `volume_factor` and the `leading_factor` of all peers' rows, by
     [holder, age].
@@ -232,7 +239,7 @@ def _describe_slots(
     for row in rows:
         age, holder = expectations.slot - row["slot"], row["holder"]
         if age < WINDOW_SLOTS and row["direction"] == CREDIT:
-            is_batch = _is_batch_credit(row, expectations.export_gaps[age], expectations.lags)
+            is_batch = _is_batch_credit(row, own_delays[age], expectations.lags)
             matched_counts[holder, age] += _is_matched_credit(row)
             batch_counts[holder, age] += is_batch
             single_counts[holder, age] += not row["is_bulk"]
@@ -290,9 +297,9 @@ def _is_matched_credit(row: np.void) -> bool:
 
 
 @compile_inline_kernel
-def _is_batch_credit(row: np.void, export_gap: float, lags: NDArray[np.int64]) -> bool:
-    """Return whether `row` came long after its debit, and after the bank's previous export."""
-    max_lead = PROMPT_SLOTS + (export_gap - 1) * (row["holder"] == OWN)
+def _is_batch_credit(row: np.void, own_delay: float, lags: NDArray[np.int64]) -> bool:
+    """Return whether `row` came long after its debit. The bank's export explains `own_delay`."""
+    max_lead = PROMPT_SLOTS + own_delay * (row["holder"] == OWN)
     max_lead += lags[1 - row["holder"], row["peer"]]
     return _is_matched_credit(row) and row["lead"] > max_lead
 

@@ -20,7 +20,8 @@ def select_dating_rows(
     """
     rows = pair.rows[find_covered_rows(pair.rows, slot)]
     rows["slot"] -= judged_slot + idle_slot_count + (pair.offset or 0) * (rows["holder"] == PEER)
-    return np.asarray(rows[(rows["slot"] > 0) & (rows["is_bulk"] | rows["is_repeat"] == 0)])
+    is_single = (rows["is_bulk"] == 0) & (rows["is_repeat"] == 0)
+    return np.asarray(rows[(rows["slot"] > 0) & is_single])
 
 
 def find_last_faulty_index(

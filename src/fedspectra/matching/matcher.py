@@ -99,7 +99,7 @@ class Matcher:
         self._window_slot = max(unjudged.judged_slot, slot - WINDOW_SLOTS)
         """The histories' rows after this slot enter the ledger."""
         self._dating_rows: list[Records] = []
-        """The results of `select_dating_rows`, until the `open_faults` have ended."""
+        """The results of `select_dating_rows`, while a known fault can precede the start."""
         self._unjudged_until = -WINDOW_SLOTS
         """The latest slot in which a history has added rows to the ledger."""
         self._lags, self._collectors = PairLags(), collectors
@@ -138,11 +138,10 @@ class Matcher:
         peer_count, slot = max(pairs) + 1, self._slot
         is_starting = present_slot <= self._start_slot + _BATCH_SLOT_COUNT
         first_peers = pairs.keys() - self._first_lags.keys() if is_starting else set()
-        if any(each.known_fault for each in self._states):
-            self._dating_rows += [
-                select_dating_rows(pairs[peer], self._judged_slot, present_slot, idle_slot_count)
-                for peer in sorted(first_peers)
-            ]
+        self._dating_rows += [
+            select_dating_rows(pairs[peer], self._judged_slot, present_slot, idle_slot_count)
+            for peer in sorted(first_peers)
+        ]
         pairs = {
             peer: select_unjudged_rows(
                 pair,
@@ -214,7 +213,8 @@ class Matcher:
             direction = CREDIT if rates[:, CREDIT].any() else DEBIT
             rate = float(np.median(rates[: max(day_count - 1, 1), direction]))
             onset = self._batch_slot - SLOTS_PER_DAY * day_count
-            self._states[holder].known_fault = KnownFault(direction, rate, self._batch_slot, onset)
+            fault = KnownFault(direction, rate, self._batch_slot, onset, is_from_history=True)
+            self._states[holder].known_fault = fault
         return all_rates
 
     def add_rows(self, slot: int, rows: Records, statuses: dict[int, Status]) -> None:
@@ -300,6 +300,7 @@ class Matcher:
             slot,
             self._baseline,
             progress.export_gaps,
+            progress.export_delay,
             progress.latest_slot,
             progress.is_due,
             late_shares,
@@ -317,7 +318,8 @@ class Matcher:
         shares = encode_shares(rows, slot, watermarks, late_shares[CREDIT])
         self._shares = shares.tobytes()
         ratios = self._sum_ratios(rows, expectations, _NO_PEER)
-        if not any(each.known_fault for each in self._states):
+        known_slots = [each.known_fault.slot for each in self._states if each.known_fault]
+        if min([slot, *known_slots]) > self._start_slot + _BATCH_SLOT_COUNT:
             self._dating_rows = []
         return {
             holder: self._find_fault(holder, ratios, expectations)
@@ -379,7 +381,7 @@ class Matcher:
         limits = parameters.slot_limit * np.cbrt(expectations.export_gaps ** (holder == OWN))
         weight = parameters.own_row_weight if holder == OWN else 1.0
         ratios, rows, table = ratios[holder], self._ledger.rows, self._ratio_table
-        known = state.revise_known_fault(slot, ratios)
+        known = state.revise_known_fault(slot, ratios, limits, weight)
         alarm = state.find_alarm(slot, ratios, limits, weight, known)
         if known and alarm.has_ended and known.slot <= self._start_slot + _BATCH_SLOT_COUNT:
             earlier = self._search_unjudged_period(holder, known, expectations, limits, weight)

@@ -66,6 +66,8 @@ class ExportProgress:
         """The own rows since exports last had matches, and `latest_slot` at the lag of then."""
         self._was_prompt = False
         self._gaps: deque[int] = deque([1], maxlen=15)
+        self._delays: deque[int] = deque([0], self._gaps.maxlen)
+        """By recent export: the slots from `latest_slot` to its arrival."""
         self._backlogs: list[_Backlog] = []
         self._counts = np.zeros((3, WINDOW_SLOTS))
         """The peers' rows by [`_AWAITED`, `_EXPORTED` or `_JUST_EXPORTED`, present age]."""
@@ -73,6 +75,11 @@ class ExportProgress:
         """Decaying counts of the rows that matched after they were due, by [direction, age]."""
         self._peer_counts = np.zeros((2, 1))
         """The same for all of the peers' rows."""
+
+    @property
+    def export_delay(self) -> int:
+        """The slots by which a typical recent export has followed its latest rows."""
+        return statistics.median_low(self._delays)
 
     def predict_watermark(self, slot: int) -> int:
         """Return the slot up to which all rows are due, once the peers' rows of `slot` are in."""
@@ -130,6 +137,7 @@ class ExportProgress:
 
     def _record_export(self) -> None:
         self._assume_progress()
+        self._delays.append(self.export_slot - self.latest_slot)
         gap = self._slot - self.export_slot
         self._was_prompt = gap <= 1 and self.latest_slot >= self._slot - 1
         self.export_slot, self._matched_slots = self._slot, self._matched_slots[:0]

@@ -201,7 +201,8 @@ class MatchingSession:
         }
         # The coordinators take the start of the interval that closes an alarm for the fault's end.
         assert self._exchange is not None
-        slot_count = max(self._exchange.matcher.count_healthy_slots(), 1)
+        healthy_count = self._exchange.matcher.count_healthy_slots()
+        slot_count = max(healthy_count - self._clock.count_idle_slots(self._slot), 1)
         interval = Interval(
             token=token,
             snapshot=graph.snapshot,
