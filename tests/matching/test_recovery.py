@@ -137,7 +137,7 @@ def test_incident_ends_at_its_last_verdict_if_no_history_has_its_fault():
 @pytest.mark.parametrize("last_faulty_step", [30, 70])
 def test_incident_that_closes_after_a_restart_and_a_weekend_covers_its_fault(last_faulty_step):
     pause_step = max(last_faulty_step, 41)
-    delay = PAUSE_STEP_COUNT * 2 * (STEP > pause_step)
+    delay = PAUSE_STEP_COUNT * 2 * STEP.gt(pause_step)
     payments = create_payments(4, 150, 100).with_columns(
         pl.col("timestamp") + 300 * delay, STEP + delay
     )

@@ -42,10 +42,23 @@ def test_fault_in_the_rows_of_a_downtime_is_flagged_at_the_start(
     assert 0.2 <= incident.rate <= 0.35
 
 
-@pytest.mark.xfail(reason="a verdict describes the present", raises=AssertionError, strict=True)
-def test_fault_that_ends_during_a_downtime_is_recorded():
-    consortium = Consortium({"banka": drop_rows(0.3, 9, 17)}, create_payments(6, 200, 33))
-    assert restart_banks(consortium.run_steps(7), 30).run_steps(33).get_incidents()
+@pytest.mark.parametrize("restarted_count", [1, 6])
+@pytest.mark.parametrize("change", [drop_rows, copy_rows])
+def test_fault_that_ends_during_a_downtime_is_recorded(change, restarted_count):
+    consortium = Consortium({"banka": change(0.3, 9, 17)}, create_payments(6, 200, 46))
+    restart_banks(consortium.run_steps(7), 30, BANK_IDS[:restarted_count]).run_steps(33)
+    (incident,) = consortium.get_incidents()["banka"]
+    period = [(each - START_TIME) / 300 for each in (incident.started_at, incident.ended_at)]
+    assert period == pytest.approx([8, 17], abs=2)
+    assert consortium.run_steps(46).get_incidents() == {"banka": (incident,)}
+
+
+def test_fault_that_ends_during_a_downtime_is_recorded_once():
+    consortium = Consortium({"banka": drop_rows(0.3, 9, 17)}, create_payments(6, 200, 36))
+    cursors = dict(consortium.run_steps(7).states["banka"].cursors)
+    incidents = consortium.run_steps(28).get_incidents()
+    consortium.states["banka"].cursors = cursors  # As if another test had found the incident.
+    assert restart_banks(consortium, 30).run_steps(36).get_incidents() == incidents
 
 
 def test_fault_in_the_first_append_is_flagged():

@@ -113,9 +113,6 @@ def learn_pair(
     rows, matches = matched[kind]
     unmatched_rows = rows[np.isin(rows["state"], (UNMATCHED, DISCARDED))]
     offset = _find_offset(matches)
-    if offset and abs(offset) > _OFFSET_SPREAD_SLOTS:
-        _mark_prompt_rows(rows, offset)
-        counts[kind] = _count_rows(rows, slot, excluded_slots)
     return PairHistory(
         kind, counts[kind], keyless_shares, unmatched_rows, row_count, offset, None, matches, rows
     )
@@ -144,8 +141,12 @@ def learn_collectors(
     for peer, pair in pairs.items():
         rows = pair.rows
         is_credit = (rows["holder"] == OWN) & (rows["direction"] == CREDIT)
-        if (is_collection := is_credit & collectors.find_collectors(rows["account"])).any():
-            rows["is_repeat"] |= is_collection
+        is_collection = is_credit & collectors.find_collectors(rows["account"])
+        rows["is_repeat"] |= is_collection
+        # This follows `_has_originator_times`, which must not miss the debits in flight.
+        if is_shifted := abs(pair.offset or 0) > _OFFSET_SPREAD_SLOTS:
+            _mark_prompt_rows(rows, pair.offset or 0)
+        if is_shifted or is_collection.any():
             pair = pair._replace(counts=_count_rows(rows, slot, excluded_slots))
         if pair.offset is not None:
             debits = pair.matches[pair.matches["own_direction"] == DEBIT]

@@ -167,3 +167,12 @@ def test_backlog_that_drains_between_sparse_live_rows_shows_no_jump():
     live = [(300 * step, create_part(step)[:2]) for step in (*range(6), *range(52, 56))]
     backlog = [(300 * step, create_part(step - 46)[:2]) for step in range(56, 62)]
     assert list_offsets(live + backlog)[-1].jump_time is None
+
+
+@pytest.mark.xfail(reason="the larger series becomes the live one", strict=True)
+def test_backlog_that_drains_beside_the_first_live_rows_shows_no_jump():
+    def create_rows(step):
+        return np.concatenate([create_part(step - 24), create_part(step)[::2]][step > 2 :])
+
+    offsets = list_offsets((300 * step, np.sort(create_rows(step))) for step in range(12))
+    assert (offsets[-1].seconds, offsets[-1].jump_time) == (0, None)
