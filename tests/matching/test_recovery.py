@@ -147,3 +147,15 @@ def test_incident_that_closes_after_a_restart_and_a_weekend_covers_its_fault(las
     ((incident,),) = consortium.run_steps(100 + 2 * PAUSE_STEP_COUNT).get_incidents().values()
     assert incident.ended_at >= START_TIME + (last_faulty_step - 3) * 300
     assert last_faulty_step > 40 or incident.ended_at <= START_TIME + (last_faulty_step + 3) * 300
+
+
+@pytest.mark.parametrize("last_faulty_step", [200, 1470])
+def test_usual_differences_keep_no_incident_open_after_five_days_of_downtime(last_faulty_step):
+    add_fault, lose_rows = copy_rows(0.3, 10, last_faulty_step), drop_rows(0.04, 0, 1470, 1)
+    changes = dict.fromkeys(BANK_IDS, lose_rows) | {"banka": add_fault}
+    consortium = Consortium(changes, create_payments(4, 100, 1470)).run_steps(30)
+    consortium.step = 1400
+    consortium.network.restart_bank("banka")
+    (incident,) = consortium.run_steps(1470).get_incidents()["banka"]
+    expected_end = pytest.approx(START_TIME + 200 * 300, abs=900)
+    assert incident.ended_at == (expected_end if last_faulty_step == 200 else None)

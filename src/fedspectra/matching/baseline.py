@@ -16,9 +16,22 @@ SUMS_SHAPE = (5, 2, 2, 2)
 """[all rows, failed rows, nearby failures, their expectation or the busiest day's rows,
  holder, direction, is bulk]."""
 _MIN_HEALTHY_SHARE = 0.3
+_MAX_HEALTHY_RATE_SHARE = 0.5
 _OUTLIER_FACTOR, _REWEIGHTING_COUNT = 3.0, 4
 _PRIOR_NEARBY_FAILURES = 1.0
 _PRIOR_DISPERSION, _MAX_DISPERSION = 0.5, 3.0
+
+
+def estimate_daily_rates(counts: NDArray[np.float32], rate: float) -> NDArray[np.float64]:
+    """Return the rate of an open fault of `rate` by [day, direction], in one holder's `counts`.
+
+    It can have ended during a downtime. A day with under `_MAX_HEALTHY_RATE_SHARE` of `rate` lacks
+    it, and then shows the usual share.
+    """
+    rows, failed = (counts[:, each].sum(axis=2, dtype=float) for each in (ALL_ROWS, FAILED_ROWS))
+    usual = ((np.sqrt(failed) + 1) ** 2 / np.maximum(rows, 1)).min(axis=0)
+    rises = (failed / np.maximum(rows, 1) - usual).clip(0) / np.maximum(1 - usual, 0.5)
+    return np.where(usual < _MAX_HEALTHY_RATE_SHARE * rate, rises, rate)
 
 
 def sum_healthy_counts(

@@ -9,7 +9,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedspectra.matching.alarms import NO_ALARM, Alarm, AlarmState, KnownFault
-from fedspectra.matching.baseline import SUMS_SHAPE, compute_baseline, sum_healthy_counts
+from fedspectra.matching.baseline import (
+    SUMS_SHAPE,
+    compute_baseline,
+    estimate_daily_rates,
+    sum_healthy_counts,
+)
 from fedspectra.matching.collectors import CollectorTable, exclude_collections
 from fedspectra.matching.envelopes import Episode, Status
 from fedspectra.matching.episodes import MAX_EPISODE_COUNT, find_episodes
@@ -207,7 +212,9 @@ class Matcher:
         all_rates = find_history_faults(pairs, known.is_accepted, self._parameters)
         for holder, rates in enumerate(all_rates):
             if not rates.any():
-                rates += known.lasting_rates.get(holder, 0.0)
+                if lasting_rate := known.lasting_rates.get(holder):
+                    counts = np.sum([i.counts[:, :, holder] for i in self._batch.values()], axis=0)
+                    rates += estimate_daily_rates(counts, lasting_rate)
                 continue
             day_count = int(np.flatnonzero(rates.any(axis=1))[-1]) + 1
             direction = CREDIT if rates[:, CREDIT].any() else DEBIT
@@ -395,8 +402,8 @@ class Matcher:
             alarm = earlier if earlier.has_ended else alarm
         elif alarm.has_ended and not (known or state.is_open) and is_starting:
             # No verdict was possible while this fault lasted.
-            age = alarm.last_age
-            last = state.find_alarm(slot - age, ratios[age:], limits[age:], weight, None)
+            age, new_state = alarm.last_age, AlarmState(parameters)
+            last = new_state.find_alarm(slot - age, ratios[age:], limits[age:], weight, None)
             if last.direction != NO_ALARM and slot - age - last.age >= recorded_slot:
                 alarm = last._replace(age=age + last.age, last_age=age + last.last_age)
         if alarm.direction != NO_ALARM:
