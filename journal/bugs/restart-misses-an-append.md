@@ -32,7 +32,7 @@ banks were flagged when it was released (`test_timing.py`, exports an hour later
 
 **Cost.** Up to 36 hours of sampled rows are matched twice at a start. No message has changed.
 
-**Left.** A pair without instant payments has no offset, so its downtime is not judged. A fault that has ended before the restart opens no incident, since a verdict describes
-the present. If one part has the whole downtime, as from Kafka, its missing rows wait as those of a pause do.
+**Left.** A pair without instant payments has no offset, so its downtime is not judged. A fault that has ended before the restart was [fixed later](fault-ends-during-downtime.md).
+If one part has the whole downtime, as from Kafka, its missing rows wait as those of a pause do.
 
 **Tests.** `tests/matching/test_restarts.py`

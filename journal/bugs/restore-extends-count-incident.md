@@ -18,7 +18,7 @@ because the first histories may be those of the healthy pairs. It then searches 
 
 **What failed.** Moving the known fault back to the last verdict, and nothing else, lost the end: the alarm closed in its first round, and only an open one recorded its end.
 
-**Open.** A restarted client's incident of matching ends at most 36 hours before the restart, so a longer gap still deletes healthy examples.
+**Left.** A gap of over 36 hours in an incident of matching was [fixed later](long-downtime-ends-matching-incident-late.md).
 The client queues only its last 24 intervals of a source. It compares once per update, so only 24 uncounted updates in a row can move an end. That was not tested.
 
-**Tests.** `tests/reconciliation/test_restored_cursor.py`, `test_restored_incident_ends_with_its_fault`, and `test_incident_ends_with_the_last_faulty_slot_of_a_downtime`, whose long gap is an expected failure.
+**Tests.** `tests/reconciliation/test_restored_cursor.py`, `test_restored_incident_ends_with_its_fault`, and `test_incident_ends_with_the_last_faulty_slot_of_a_downtime`.

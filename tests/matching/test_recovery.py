@@ -87,9 +87,15 @@ def test_incident_ends_with_the_last_faulty_slot_of_a_downtime(periods, restart_
     assert incident.ended_at == pytest.approx(START_TIME + periods[-1][1] * 300, abs=900)
 
 
-def test_incident_from_the_history_stays_open_at_a_lower_rate():
+HEALTHY_BY_CHANCE = pytest.mark.xfail(
+    reason="14 slots in a row favor no fault", raises=AssertionError, strict=True
+)
+
+
+@pytest.mark.parametrize("seed", [0, pytest.param(1, marks=HEALTHY_BY_CHANCE)])
+def test_incident_from_the_history_stays_open_at_a_lower_rate(seed):
     is_recent = pl.col("timestamp") > START_TIME - 2 * DAY_SECONDS
-    is_copied = (select_faulty(0.12, 0, 0) & is_recent) | select_faulty(0.02, 1, 80)
+    is_copied = (select_faulty(0.12, 0, 0, seed) & is_recent) | select_faulty(0.02, 1, 80, seed)
     changes = {"banka": lambda rows: pl.concat([rows, rows.filter(is_copied)])}
     consortium = Consortium(changes, create_payments(7, 150, 80, 5 * 288)).run_steps(24)
     assert [each.is_open for each in consortium.get_incidents()["banka"]] == [True]

@@ -1,0 +1,18 @@
+# Matching opened no incident for a fault that ended during a downtime
+
+Left open by [judging a downtime's rows](restart-misses-an-append.md).
+
+**Symptom.** A bank lost 30% of its rows in the steps 9 to 17, and was down from step 8 to 30. It got no incident, so those rows counted as healthy.
+
+**Cause.** The scan found the fault and its end, but a verdict described only the present.
+
+**Fix.** In the first hour after a start, an ended alarm that no verdict has reported is reported for one round, with the usual checks of the peers. The next round closes it at its end.
+It is skipped if one of the bank's incidents reaches its onset.
+
+**Measured.** Matching alone on ten seeds of `clearing_network` with direct debits (201-204, 206, 208, 214-217), with all 40 banks down three times for 13 to 18 hours, one run each.
+It recorded three ended faults, and the first slots of two that continued. It flagged one healthy bank for one round, for 2 slots of rows.
+
+**Left.** Of several faults in one downtime, only the last is recorded. In the same runs, two healthy banks of seed 214 got an open `unrecorded_rows` at a restart, as they do without this change.
+Those two are not diagnosed.
+
+**Tests.** `test_fault_that_ends_during_a_downtime_is_recorded` and `test_fault_that_ends_during_a_downtime_is_recorded_once` in `tests/matching/test_restarts.py`.
