@@ -13,6 +13,16 @@ A replay with rows showed that matching flagged the same bank for `unrecorded_ro
 **Cost.** With a declared `allowed_lateness`, counts and matching flag a drop that much later. The queue is not stored, so a restart loses the alarm of a drop that has ended within that time.
 
 **Why the default does not wait.** Until the late file arrives, every bank has exactly the files of a drop that began in the first slot. So any rule either flags both or delays both.
+Counts without matching, one run each on unused seeds: `instant_rail:401-402` and `clearing_network:403-430:bank_count=16:stream_days=1`.
+
+| Rule | Generators | Faults | Caught | In time | False alarms; healthy bank-days |
+|---|---|---|---|---|---|
+| Before | Both | 81 | 75% | 60% | 0; 368 |
+| After, with [the fix for surges](fault-of-one-surge-is-missed.md) and no declaration | Both | 81 | 75% | 60% | 0; 368 |
+| Before, and after | `instant_rail` | 25 | 76% | 72% | 0; 34 |
+| Counts wait 25 minutes at every bank | `instant_rail` | 25 | 76% | 52% | 0; 34 |
+
+The first two rows have the same delay for every fault. The last is the cost of declaring 25 minutes.
 
 **What failed.** Scoring every third window after the cursor needs no queue, but can skip the only window in which a short drop is significant.
 

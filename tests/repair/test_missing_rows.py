@@ -74,3 +74,19 @@ def test_only_disagreements_about_missing_rows_are_listed():
     assert list_disagreements(disagreements)["value"].to_list() == [
         "debits with alpine from 2026-01-05T00:00Z to 2026-01-05T01:00Z"
     ]
+
+
+@pytest.mark.parametrize("order", ["descending", "shuffled"])
+def test_report_does_not_need_rows_in_time_order(rows, order):
+    rows = rows.filter((pl.col("timestamp") < ONSET) | (pl.col("channel") != "wire"))
+    reordered = (
+        rows.reverse() if order == "descending" else rows.sample(fraction=1, shuffle=True, seed=0)
+    )
+    incident = create_incident("drop", 0.5, started_at=ONSET)
+
+    expected, report = (
+        find_missing_rows(create_graph(i), incident, None) for i in (rows, reordered)
+    )
+
+    assert report.row(0)[2:] == pytest.approx(expected.row(0)[2:], rel=0.05)
+    assert report.filter(dimension="channel")["value"].to_list() == ["wire"]

@@ -323,3 +323,16 @@ def test_few_true_repeats_are_no_copies_of_a_large_fault():
     snapshot = append_rows(create_graph(export_days(0, 40)), pl.concat([rows, repeats]))
 
     assert "copy" not in {each.reason for each in repair_since_onset(snapshot, "phantom").changes}
+
+
+@pytest.mark.xfail(
+    reason="an incident is one range of rows in time order", raises=AssertionError, strict=True
+)
+def test_copies_stay_hidden_after_a_compaction_has_reordered_the_rows():
+    faulty, clean = corrupt_rows(export_days(40, 43), "replayed_batch")[0], export_days(0, 45)
+    parts = [export_days(43, 45), faulty, export_days(0, 40)]
+    snapshot = create_graph(pl.concat(parts, how="diagonal_relaxed"))
+    repair = repair_since_onset(
+        snapshot, "duplicate", ended_at=int(ONSET + 3 * DAY), closed_version=9
+    )
+    assert repair.graph.transfer_count - len(clean) <= 0.1 * (snapshot.row_count - len(clean))

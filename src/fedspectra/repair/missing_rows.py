@@ -12,6 +12,7 @@ from fedspectra.protocol.disagreement import Disagreement
 from fedspectra.protocol.incident import Incident
 from fedspectra.repair.rows import (
     MIN_Z_SCORE,
+    SAMPLE_ROW_COUNT,
     find_reference_shift,
     locate_period,
     measure_time_range,
@@ -69,7 +70,7 @@ def find_missing_rows(snapshot: Graph, incident: Incident, trusted: Graph | None
         if shift is None or end < start:
             return SCHEMA.to_frame()
         observed, expected = (
-            _draw_sample(snapshot, locate_period(snapshot, start - each, end - each + 1), bounds)
+            _draw_sample(snapshot, _locate_times(snapshot, start - each, end - each + 1), bounds)
             .select_period(start, end, each)
             for each in (0, shift)
         )  # fmt: skip
@@ -96,6 +97,21 @@ def list_disagreements(disagreements: Sequence[Disagreement]) -> pl.DataFrame:
         if each.kind == "missing"
     ]
     return pl.DataFrame(rows, SCHEMA)
+
+
+def _locate_times(snapshot: Graph, start_time: float, end_time: float) -> range:
+    """Return a range with the rows from `start_time` to `end_time`, in whatever order they are."""
+    delivered = locate_period(snapshot, start_time, end_time)
+    stride = snapshot.snapshot_row_count // SAMPLE_ROW_COUNT + 1
+    rows = np.arange(0, snapshot.snapshot_row_count, stride)
+    times = snapshot.read_transfers(rows, ("timestamp",)).timestamp
+    assert times is not None
+    if not len(rows := rows[(times >= start_time) & (times < end_time)]):
+        return delivered
+    start, stop = max(rows[0] - stride + 1, 0), min(rows[-1] + stride, snapshot.snapshot_row_count)
+    if delivered:
+        start, stop = min(start, delivered.start), max(stop, delivered.stop)
+    return range(start, stop)
 
 
 def _draw_sample(graph: Graph, rows: range, bounds: pl.Series) -> _Sample:
