@@ -325,14 +325,21 @@ def test_few_true_repeats_are_no_copies_of_a_large_fault():
     assert "copy" not in {each.reason for each in repair_since_onset(snapshot, "phantom").changes}
 
 
-@pytest.mark.xfail(
-    reason="an incident is one range of rows in time order", raises=AssertionError, strict=True
+SCATTERED_ROWS = pytest.mark.xfail(
+    reason="an incident is one range of rows", raises=AssertionError, strict=True
 )
-def test_copies_stay_hidden_after_a_compaction_has_reordered_the_rows():
-    faulty, clean = corrupt_rows(export_days(40, 43), "replayed_batch")[0], export_days(0, 45)
-    parts = [export_days(43, 45), faulty, export_days(0, 40)]
-    snapshot = create_graph(pl.concat(parts, how="diagonal_relaxed"))
-    repair = repair_since_onset(
-        snapshot, "duplicate", ended_at=int(ONSET + 3 * DAY), closed_version=9
-    )
+
+
+@pytest.mark.parametrize(
+    "order", [(3, 2, 1, 0), (3, 1, 2, 0), pytest.param((3, 2, 0, 1), marks=SCATTERED_ROWS)]
+)
+def test_copies_stay_hidden_after_a_compaction_has_reordered_the_parts(order):
+    faulty = [corrupt_rows(export_days(day, day + 2), "replayed_batch")[0] for day in (40, 42)]
+    parts, clean = [export_days(0, 40), *faulty, export_days(44, 46)], export_days(0, 46)
+    snapshot = create_graph(pl.concat([parts[index] for index in order], how="diagonal_relaxed"))
+    end_time = int(ONSET + 4 * DAY)
+
+    repair = repair_since_onset(snapshot, "duplicate", ended_at=end_time, closed_version=9)
+
+    assert set(read_rows(create_graph(clean))) <= set(read_rows(repair.graph))
     assert repair.graph.transfer_count - len(clean) <= 0.1 * (snapshot.row_count - len(clean))

@@ -81,7 +81,8 @@ def locate_period(snapshot: Graph, start_time: float, end_time: float) -> range:
     """Return at least the rows that a stream with timestamps delivered between two data times.
 
     The stream's clock is the running maximum of a moving median, so replayed rows with old
-    timestamps belong to the period of their delivery.
+    timestamps belong to the period of their delivery. If newer rows precede the whole period, as
+    after a compaction, its own timestamps locate it, provided that its rows are mostly adjacent.
     """
     stride = snapshot.snapshot_row_count // SAMPLE_ROW_COUNT + 1
     rows = np.arange(0, snapshot.snapshot_row_count, stride)
@@ -94,5 +95,9 @@ def locate_period(snapshot: Graph, start_time: float, end_time: float) -> range:
     first, last = clock.searchsorted([start_time, end_time], "right")
     # With dates in place of times, the clock stands still for a day, which may contain the start.
     first = clock.searchsorted(clock[max(first - 1, 0)])
+    is_inside = (medians > start_time) & (medians <= end_time)
+    if len(indices := np.flatnonzero(is_inside)) and not is_inside[first:last].any():
+        is_contiguous = 2 * len(indices) > indices[-1] + 1 - indices[0]
+        first, last = (indices[0], indices[-1] + 1) if is_contiguous else (first, last)
     bounds = np.concatenate(([-1], rows[is_plausible], [snapshot.snapshot_row_count]))
     return range(bounds[first] + 1, bounds[last + 1])
