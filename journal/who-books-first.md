@@ -92,6 +92,24 @@ None is `unrecorded_rows`, and none comes from counts. The next step for the fir
 The eight faults that only 0.4 catches all had an incident with `unmatched_rows`, its usual false alarm here. Two are drops, of which that statistic shows nothing, and four
 were flagged in their first step. So some of its lead is chance, by an amount that was not measured. The other six are phantoms of 3% to 17%.
 
+## Diagnosis of that run
+| Seed and bank | Cause | Result |
+|---|---|---|
+| 216, bank_000, four alarms | [Its export delay](bugs/late-exporter-direct-debits.md) | Fixed |
+| 214, bank_003; 206, bank_001 at step 24 | [A late posting advanced the feed](bugs/late-posting-advances-feed.md) | Fixed |
+| 215, bank_014 | All 20 unmatched credits were direct debits. Its four main payers give those the collector's timestamp, so the history showed a leading share of 1.4%, and the live rows had 15% | Open |
+| 217, bank_004 | [A backlog became the live series](bugs/first-backlog-passes-for-live-rows.md) | Open |
+| 206, bank_001, now at step 311 | Probably its daily posting, in whose slots 84% of the pairs are new, for 65% to 75% before | Open |
+| 204, bank_000 | Probably the weekend: on that Sunday, 25 of its 60 busiest external senders had no row for over 5 hours | Open |
+| 208, bank_000 | Unknown. `new_pairs` drifted at 1.1 deviations on a Saturday evening, without a batch or late rows | Open |
+
+The seeds 201 to 212 were then run again with both fixes: the same 44 of 60 faults and 63% in time, and 3 false alarms for 4, none of them from matching.
+That run preceded the last changes to restarts. The seeds 214 and 216 were run only for the bank or for matching alone. All are tuning seeds now.
+
+**Recall.** Release 0.4's matching was run alone on the seeds 203, 207 and 209, where 0.5 misses seven faults. It flags six of them. In four, its flag had begun 45 to 458 steps before the fault,
+as a false alarm that lasted. The other two are phantoms of 6% and 16%, which it flags after 50 and 73 steps. So most of the gap on those seeds is 0.4's false alarms.
+The rest is probably the tolerance for unknown collectors, which was not changed.
+
 ## What failed, and wrong guesses
 - **Letting old credits match exposed the test of the history.** Its usual share had included each weekend's expired direct debits, and so had excused the pending ones by accident.
 - **8-bit counts forgot a busy collector within a day,** because the history's last day has only its prompt matches.
