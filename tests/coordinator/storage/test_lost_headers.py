@@ -95,10 +95,11 @@ async def test_headers_of_a_rollback_and_a_restore_are_rebuilt(tmp_path):
 
 async def test_header_after_a_pack_is_rebuilt(tmp_path, monkeypatch):
     monkeypatch.setattr(lost_headers, "MAX_REBUILT_HEADER_COUNT", 1)
+    # The packer would notice later values only with the next version.
+    monkeypatch.setattr(packing, "MAX_PACK_VERSION_COUNT", 3)
+    monkeypatch.setattr(packing, "UNPACKED_VERSION_COUNT", 2)
     async with run_cluster(tmp_path, {"a": 1}) as cluster:
         header_digests, _ = await commit_versions(cluster)
-        monkeypatch.setattr(packing, "MAX_PACK_VERSION_COUNT", 3)
-        monkeypatch.setattr(packing, "UNPACKED_VERSION_COUNT", 2)
         await wait_until(lambda: not any(tmp_path.glob(f"data/*/blobs/{header_digests[2]}")))
         await stop_cluster(cluster)
         delete_blobs(cluster, header_digests[3])
