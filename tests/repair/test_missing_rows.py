@@ -54,6 +54,24 @@ def test_report_names_exactly_what_was_dropped(rows, is_dropped, expected, has_t
     assert [row[:2] for row in report.rows() if row[0] not in ignored] == expected
 
 
+@pytest.mark.parametrize(
+    "sort_key",
+    [-pl.col("timestamp"), pl.col("src"), pl.col("src") % 2],
+    ids=["newest_first", "by_sender", "partitioned"],
+)
+def test_report_is_the_same_in_any_row_order(rows, sort_key):
+    rows = rows.filter((pl.col("timestamp") < ONSET) | (pl.col("channel") != "wire"))
+    incident = create_incident("drop", 0.5, started_at=ONSET, ended_at=ONSET + 40_000)
+
+    expected, actual = (
+        find_missing_rows(create_graph(each), incident, None)
+        for each in (rows, rows.sort(sort_key, maintain_order=True))
+    )
+
+    assert "wire" in expected["value"]
+    assert actual.equals(expected)
+
+
 def test_dates_are_compared_by_whole_days(rows):
     is_dropped = (pl.col("timestamp") >= ONSET - DAY / 2) & (pl.col("channel") == "wire")
     dates = pl.col("timestamp") // int(DAY) * int(DAY)

@@ -198,6 +198,27 @@ def test_closed_incident_leaves_later_rows_alone():
     assert max(hidden_rows) < snapshot.new_row_start
 
 
+@pytest.mark.parametrize("mode", ["replayed_batch", "duplicate_new_id"])
+@pytest.mark.parametrize(
+    "sort_key",
+    [-(pl.col("timestamp") // DAY), -pl.col("timestamp"), pl.col("src"), pl.col("src") % 2],
+    ids=["newest_file_first", "newest_row_first", "by_sender", "partitioned"],
+)
+def test_copies_of_closed_incidents_are_hidden_in_any_row_order(sort_key, mode):
+    parts, incidents = [export_days(0, 40)], []
+    for start in (40, 50):
+        parts += [corrupt_rows(export_days(start, start + 3), mode)[0]]
+        parts += [export_days(start + 3, start + 10)]
+        period = {"started_at": int(start * DAY), "ended_at": int((start + 3) * DAY)}
+        incidents.append(create_incident("duplicate", 0.3, closed_version=2, **period))
+    snapshot = create_graph(pl.concat(parts).sort(sort_key, maintain_order=True))
+
+    repair = repair_stream(snapshot, incidents, PARAMETERS, MODEL)
+
+    assert repair.graph.transfer_count == export_days(0, 60).height
+    assert all((np.diff(each.rows.astype(np.int64)) > 0).all() for each in repair.changes)
+
+
 @pytest.mark.parametrize("kind", ["duplicate", "phantom", "drop"])
 def test_healthy_stream_with_reused_references_and_real_repeats_is_unchanged(kind):
     def export_rows(start, stop):
@@ -233,6 +254,44 @@ def test_change_from_random_to_sequential_ids_hides_no_row():
     snapshot = append_rows(create_graph(history), export_days(40, 60))
 
     assert repair_since_onset(snapshot, "phantom").graph.overlay is None
+
+
+@pytest.mark.parametrize("fields", [{}, {"closed_version": 2, "ended_at": int(50 * DAY)}])
+@pytest.mark.parametrize("first_reversed_day", [0, 30])
+def test_descending_ids_hide_no_row(first_reversed_day, fields):
+    parts = [export_days(0, first_reversed_day), export_days(first_reversed_day, 60).reverse()]
+
+    repair = repair_since_onset(create_graph(pl.concat(parts)), "phantom", **fields)
+
+    assert repair.graph.overlay is None
+
+
+@pytest.mark.xfail(
+    reason="only its position showed when a row with an old timestamp was delivered",
+    raises=AssertionError,
+    strict=True,
+)
+def test_replay_of_old_rows_stays_hidden_after_a_compaction():
+    replayed = export_days(20, 21)
+    parts = [export_days(43, 46), export_days(41, 43), replayed, export_days(0, 41)]
+    snapshot = create_graph(pl.concat(parts))
+
+    repair = repair_since_onset(snapshot, "duplicate", closed_version=2, ended_at=int(43 * DAY))
+
+    assert len(get_changed_rows(repair, "repeated_id")) == len(replayed)
+
+
+@pytest.mark.xfail(
+    reason="the incident's range has all rows after the newest file",
+    raises=AssertionError,
+    strict=True,
+)
+def test_repair_of_an_open_incident_counts_after_a_compaction():
+    rows, _ = corrupt_rows(export_days(40, 43), "replayed_batch")
+
+    repair = repair_since_onset(create_graph(pl.concat([rows, export_days(0, 40)])), "duplicate")
+
+    assert repair.unrepaired_share <= 0.3
 
 
 def test_phantoms_without_a_defect_are_reported_by_their_endpoints():
@@ -325,14 +384,7 @@ def test_few_true_repeats_are_no_copies_of_a_large_fault():
     assert "copy" not in {each.reason for each in repair_since_onset(snapshot, "phantom").changes}
 
 
-SCATTERED_ROWS = pytest.mark.xfail(
-    reason="an incident is one range of rows", raises=AssertionError, strict=True
-)
-
-
-@pytest.mark.parametrize(
-    "order", [(3, 2, 1, 0), (3, 1, 2, 0), pytest.param((3, 2, 0, 1), marks=SCATTERED_ROWS)]
-)
+@pytest.mark.parametrize("order", [(3, 2, 1, 0), (3, 1, 2, 0), (3, 2, 0, 1)])
 def test_copies_stay_hidden_after_a_compaction_has_reordered_the_parts(order):
     faulty = [corrupt_rows(export_days(day, day + 2), "replayed_batch")[0] for day in (40, 42)]
     parts, clean = [export_days(0, 40), *faulty, export_days(44, 46)], export_days(0, 46)

@@ -24,7 +24,7 @@ from fedspectra.protocol.update import ModelVersion
 from fedspectra.repair import Repair, is_append, repair_stream, repair_window
 from fedspectra.repair.extension import match_parts
 from fedspectra.repair.missing_rows import find_missing_rows, list_disagreements
-from fedspectra.repair.periods import locate_incidents, merge_incidents
+from fedspectra.repair.periods import find_displaced_period, locate_incidents, merge_incidents
 from fedspectra.repair.report import write_repair_report
 from fedspectra.repair.unmatched import update_unmatched_rows
 from fedspectra.system.files import replace_atomically
@@ -169,7 +169,8 @@ def _plan_repair(
         feed = graphs.current.derived.stream.feed if graphs.current else None
         if drop and not drop.is_open and not (feed and feed.window_start <= (drop.ended_at or 0)):
             drop = None
-        is_affected = latest.is_open or any(ranges) or drop is not None
+        periods = map(partial(find_displaced_period, snapshot), incidents, ranges)
+        is_affected = latest.is_open or any(ranges) or drop is not None or any(periods)
         open_rows = locate_incidents(snapshot, [open_incident])[0] if open_incident else ranges[-1]
         growth = latest.is_open and int(math.log(len(open_rows) + 1, _REFIT_GROWTH))
         extent = growth, snapshot.full_read_id

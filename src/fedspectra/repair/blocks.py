@@ -8,7 +8,7 @@ import numpy as np
 from fedspectra.arrays import BoolArray, UInt32Array
 from fedspectra.graph.transfers import Direction
 from fedspectra.graph.version import Graph
-from fedspectra.repair.rows import Rows, sample_rows
+from fedspectra.repair.rows import Rows, is_in_period, sample_rows
 
 Period = tuple[float, float]
 
@@ -25,7 +25,7 @@ _MIN_PARTNER_COUNT = 5
 def has_dense_block(snapshot: Graph, rows: Rows, period: Period) -> bool:
     """Return whether `find_block_rows` of the sample `rows` of an incident are test fixtures."""
     if (
-        _is_in_period(snapshot, sample_rows(range(snapshot.row_count)), period).mean()
+        is_in_period(snapshot, sample_rows(range(snapshot.row_count)), period).mean()
         > _MAX_WINDOW_SHARE
     ):
         return False
@@ -38,7 +38,7 @@ def has_dense_block(snapshot: Graph, rows: Rows, period: Period) -> bool:
 
 def find_block_rows(snapshot: Graph, rows: Rows, period: Period) -> BoolArray:
     """Return whether each of `rows` is in `period`, and both endpoints are busy only then."""
-    transfers, is_member = snapshot.read_transfers(rows, ()), _is_in_period(snapshot, rows, period)
+    transfers, is_member = snapshot.read_transfers(rows, ()), is_in_period(snapshot, rows, period)
     is_member &= snapshot.out_degree[transfers.src] >= _MIN_DEGREE
     is_member &= snapshot.in_degree[transfers.dst] >= _MIN_DEGREE
     endpoints: dict[Direction, UInt32Array] = {"outgoing": transfers.src, "incoming": transfers.dst}
@@ -46,11 +46,6 @@ def find_block_rows(snapshot: Graph, rows: Rows, period: Period) -> BoolArray:
         candidates = np.flatnonzero(is_member)
         nodes, indices = np.unique(all_nodes[candidates], return_inverse=True)
         offsets, sampled, _ = snapshot.sample_rows(nodes, direction, _FANOUT, seed=0)
-        counts = np.diff(np.append(0, _is_in_period(snapshot, sampled, period).cumsum())[offsets])
+        counts = np.diff(np.append(0, is_in_period(snapshot, sampled, period).cumsum())[offsets])
         is_member[candidates] = (counts >= _MIN_PERIOD_SHARE * np.diff(offsets))[indices]
     return is_member
-
-
-def _is_in_period(snapshot: Graph, rows: Rows, period: Period) -> BoolArray:
-    times = snapshot.get_column("timestamp")[rows]
-    return np.asarray((times >= period[0]) & (times <= period[1]))

@@ -12,11 +12,14 @@ from fedspectra.protocol.disagreement import Disagreement
 from fedspectra.protocol.incident import Incident
 from fedspectra.repair.rows import (
     MIN_Z_SCORE,
-    SAMPLE_ROW_COUNT,
+    Rows,
     find_reference_shift,
+    has_displaced_rows,
+    is_in_period,
     locate_period,
     measure_time_range,
     sample_rows,
+    select_rows,
 )
 from fedspectra.tables.source import CHANNELS
 
@@ -70,7 +73,7 @@ def find_missing_rows(snapshot: Graph, incident: Incident, trusted: Graph | None
         if shift is None or end < start:
             return SCHEMA.to_frame()
         observed, expected = (
-            _draw_sample(snapshot, _locate_times(snapshot, start - each, end - each + 1), bounds)
+            _draw_sample(snapshot, _find_period_rows(snapshot, start - each, end - each), bounds)
             .select_period(start, end, each)
             for each in (0, shift)
         )  # fmt: skip
@@ -99,22 +102,17 @@ def list_disagreements(disagreements: Sequence[Disagreement]) -> pl.DataFrame:
     return pl.DataFrame(rows, SCHEMA)
 
 
-def _locate_times(snapshot: Graph, start_time: float, end_time: float) -> range:
-    """Return a range with the rows from `start_time` to `end_time`, in whatever order they are."""
-    delivered = locate_period(snapshot, start_time, end_time)
-    stride = snapshot.snapshot_row_count // SAMPLE_ROW_COUNT + 1
-    rows = np.arange(0, snapshot.snapshot_row_count, stride)
-    times = snapshot.read_transfers(rows, ("timestamp",)).timestamp
-    assert times is not None
-    if not len(rows := rows[(times >= start_time) & (times < end_time)]):
-        return delivered
-    start, stop = max(rows[0] - stride + 1, 0), min(rows[-1] + stride, snapshot.snapshot_row_count)
-    if delivered:
-        start, stop = min(start, delivered.start), max(stop, delivered.stop)
-    return range(start, stop)
+def _find_period_rows(snapshot: Graph, start: float, end: float) -> Rows | range:
+    """Return the rows with a timestamp from `start` to `end`, or a range that mostly has those."""
+    period, located = (start, end), locate_period(snapshot, start, end + 1)
+    sampled = sample_rows(located)
+    is_dense = 2 * is_in_period(snapshot, sampled, period).sum() > len(sampled)
+    if is_dense and not has_displaced_rows(snapshot, period, located):
+        return located
+    return select_rows(snapshot.row_count, lambda rows: is_in_period(snapshot, rows, period))
 
 
-def _draw_sample(graph: Graph, rows: range, bounds: pl.Series) -> _Sample:
+def _draw_sample(graph: Graph, rows: Rows | range, bounds: pl.Series) -> _Sample:
     """Describe a sample of `rows`. `bounds` has the first id of each range of accounts."""
     transfers = graph.read_transfers(
         sample_rows(rows), ("timestamp", "src_bank", "dst_bank", "channel")

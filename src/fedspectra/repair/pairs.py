@@ -58,8 +58,15 @@ class PairClassifier(NamedTuple):
         visit_pairs(snapshot, rows, snapshot.row_count, classify_pairs)
         return classes
 
-    def classify_range(self, snapshot: Graph, rows: range) -> PairClasses:
-        """Return the class of each of the consecutive `rows`."""
+    def classify_range(self, snapshot: Graph, rows: Rows | range) -> PairClasses:
+        """Return the class of each of `rows`, which may be most of the snapshot."""
+        if not isinstance(rows, range):
+            is_large = len(rows) > _MAX_INDEXED_SHARE * snapshot.row_count
+            return (
+                self.classify_snapshot(snapshot)[rows]
+                if is_large
+                else self.classify_rows(snapshot, rows)
+            )
         if len(rows) > _MAX_INDEXED_SHARE * snapshot.row_count:
             return self.classify_snapshot(snapshot)[rows.start : rows.stop]
         return self.classify_rows(snapshot, np.arange(rows.start, rows.stop, dtype=np.uint32))

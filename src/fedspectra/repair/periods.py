@@ -6,18 +6,29 @@ from collections.abc import Sequence
 import msgspec
 import numpy as np
 
+from fedspectra.arrays import BoolArray
 from fedspectra.graph.version import Graph
 from fedspectra.protocol.incident import Incident
+from fedspectra.repair.blocks import Period
 from fedspectra.repair.copies import is_recent_repeat
 from fedspectra.repair.pairs import ONE_OFF, PairClasses
 from fedspectra.repair.phantoms import Sample
-from fedspectra.repair.rows import MIN_Z_SCORE, locate_period, measure_time_range
+from fedspectra.repair.rows import (
+    MIN_Z_SCORE,
+    Rows,
+    has_displaced_rows,
+    is_in_period,
+    locate_period,
+    measure_time_range,
+    sample_rows,
+    select_rows,
+)
 
 _MARGIN_SECONDS = 1800
 """An incident's times are estimates, and a replayed row is older than its delivery."""
 _ONSET_MARGIN = 0.25
 """As a share of an incident's rows. A weak fault begins well before its evidence does."""
-_MAX_GAP = 86_400
+_DAY = _MAX_GAP = 86_400
 _MAX_INDEPENDENT_ROW_COUNT = 4000
 """A share among more rows than this varies mostly with the day, and not by chance."""
 
@@ -55,6 +66,51 @@ def locate_incidents(snapshot: Graph, incidents: Sequence[Incident]) -> list[ran
         start = max(start, ranges[-1].stop)
         ranges.append(range(start, max(stop, start)))
     return ranges[1:]
+
+
+def find_displaced_period(snapshot: Graph, incident: Incident, rows: range) -> Period | None:
+    """Return the timestamps of `incident`, with margins, if its range `rows` lacks some of them."""
+    is_dated = incident.started_at is not None or incident.first_snapshot <= 1
+    if not (snapshot.time_kind and is_dated):
+        return None
+    sample = snapshot.read_transfers(sample_rows(range(snapshot.row_count)), ("timestamp",))
+    first, last = measure_time_range(sample) or (0, 0)
+    start = -math.inf if incident.started_at is None else incident.started_at
+    end = math.inf if incident.ended_at is None else incident.ended_at
+    if snapshot.time_kind == "date" and math.isfinite(start):
+        start -= start % _DAY
+    if not has_displaced_rows(snapshot, (start, end), rows):
+        return None
+    margin = 1 if snapshot.time_kind == "step" else _MARGIN_SECONDS
+    duration = max(min(end, last) - max(start, first), 0) + 2 * margin
+    return start - margin - _ONSET_MARGIN * duration, end + margin
+
+
+def find_displaced_rows(
+    snapshot: Graph, incidents: Sequence[Incident], ranges: Sequence[range]
+) -> list[Rows]:
+    """Return the rows outside all `ranges` that have a timestamp of each of `incidents`.
+
+    A compaction or an update moves rows away from those of their delivery. No row is listed twice.
+    """
+    periods: list[Period] = []
+
+    def create_mask(chunk: slice) -> BoolArray:
+        is_selected = is_in_period(snapshot, chunk, periods[-1])
+        for earlier in periods[:-1]:
+            is_selected &= ~is_in_period(snapshot, chunk, earlier)
+        for rows in ranges:
+            is_selected[max(rows.start - chunk.start, 0) : max(rows.stop - chunk.start, 0)] = False
+        return is_selected
+
+    displaced = []
+    for incident, rows in zip(incidents, ranges, strict=True):
+        if period := find_displaced_period(snapshot, incident, rows):
+            periods.append(period)
+        displaced.append(
+            select_rows(snapshot.row_count, create_mask) if period else np.empty(0, np.uint32)
+        )
+    return displaced
 
 
 def correct_onset(

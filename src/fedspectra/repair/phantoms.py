@@ -49,7 +49,9 @@ class PhantomShares:
         defect_odds = (recurring_counts[1:] + 1) / (recurring_counts[0] + 1)
         defective, intact = slice(1, _DEFECT_CELL_COUNT), slice(_DEFECT_CELL_COUNT, None)
         expected = counts.astype(np.float64)
-        expected[defective] = defect_odds * (counts[0] + counts[intact].sum() + 1)
+        # If every row has a defect, as with descending ids, this prior expects all one-off rows.
+        prior_count = max(counts.sum() / (recurring_counts.sum() + 1), 1)
+        expected[defective] = defect_odds * (counts[0] + counts[intact].sum() + prior_count)
         expected[counts > _MIN_ENRICHMENT * expected] /= _MIN_ENRICHMENT
         if baseline is not None:
             baseline_counts, baseline_recurring = _count_cells(snapshot, baseline, scorer)

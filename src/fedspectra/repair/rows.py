@@ -35,6 +35,8 @@ MIN_Z_SCORE = 4
 """A smaller difference between the counts of two samples is taken for chance."""
 _TAIL_SHARE = 0.001
 _MEDIAN_RADIUS = 4
+_MAX_LATE_SHARE = 0.02
+"""Fewer of a period's rows outside its range are not worth a scan of all timestamps."""
 
 
 def select_rows(row_count: int, create_mask: Callable[[slice], BoolArray]) -> Rows:
@@ -46,15 +48,18 @@ def select_rows(row_count: int, create_mask: Callable[[slice], BoolArray]) -> Ro
     return concatenate_words(run_in_parallel(scan_chunk, row_count, chunk_size=CHUNK_ROW_COUNT))
 
 
-def sample_rows(rows: range) -> Rows:
+def sample_rows(rows: Rows | range) -> Rows:
     """Return at most `SAMPLE_ROW_COUNT` of `rows`, the same on every call."""
     size = min(len(rows), SAMPLE_ROW_COUNT)
     indices = np.random.default_rng(0).choice(len(rows), size, replace=False, shuffle=False)
-    return (rows.start + np.sort(indices)).astype(np.uint32)
+    indices.sort()
+    return (rows.start + indices).astype(np.uint32) if isinstance(rows, range) else rows[indices]
 
 
-def find_members(rows: Rows, members: Rows) -> BoolArray:
+def find_members(rows: Rows, members: Rows | range) -> BoolArray:
     """Return whether each of `rows` is among `members`, without reading all of those."""
+    if isinstance(members, range):
+        return (rows >= members.start) & (rows < members.stop)
     return members.searchsorted(rows) < members.searchsorted(rows, "right")
 
 
@@ -83,6 +88,7 @@ def locate_period(snapshot: Graph, start_time: float, end_time: float) -> range:
     The stream's clock is the running maximum of a moving median, so replayed rows with old
     timestamps belong to the period of their delivery. If newer rows precede the whole period, as
     after a compaction, its own timestamps locate it, provided that its rows are mostly adjacent.
+    Otherwise the result lacks rows, which `has_displaced_rows` shows.
     """
     stride = snapshot.snapshot_row_count // SAMPLE_ROW_COUNT + 1
     rows = np.arange(0, snapshot.snapshot_row_count, stride)
@@ -101,3 +107,16 @@ def locate_period(snapshot: Graph, start_time: float, end_time: float) -> range:
         first, last = (indices[0], indices[-1] + 1) if is_contiguous else (first, last)
     bounds = np.concatenate(([-1], rows[is_plausible], [snapshot.snapshot_row_count]))
     return range(bounds[first] + 1, bounds[last + 1])
+
+
+def has_displaced_rows(snapshot: Graph, period: tuple[float, float], located: range) -> bool:
+    """Return whether a sample shows that `located` lacks rows with a timestamp in `period`."""
+    rows = sample_rows(range(snapshot.snapshot_row_count))
+    rows = rows[is_in_period(snapshot, rows, period)]
+    return bool(np.sum(~find_members(rows, located)) > _MAX_LATE_SHARE * len(rows))
+
+
+def is_in_period(snapshot: Graph, rows: Rows | slice, period: tuple[float, float]) -> BoolArray:
+    """Return whether the timestamp of each of `rows` is in `period`, including its bounds."""
+    times = snapshot.get_column("timestamp")[rows]
+    return np.asarray((times >= period[0]) & (times <= period[1]))

@@ -10,7 +10,7 @@ from fedspectra.protocol.model import ModelSpec
 from fedspectra.protocol.tensors import Tensors
 from fedspectra.repair.changes import Repair, apply_changes, merge_changes
 from fedspectra.repair.pairs import PairClassifier
-from fedspectra.repair.periods import correct_onset, locate_incidents
+from fedspectra.repair.periods import correct_onset, find_displaced_rows, locate_incidents
 from fedspectra.repair.residual import count_affected_rows, estimate_residual_fault
 from fedspectra.repair.row_filter import MIN_BASELINE_ROW_COUNT, RowFilter
 from fedspectra.repair.rows import Rows, Selection, find_members, sample_rows
@@ -41,29 +41,36 @@ def repair_stream(
             Their hidden rows do not count as its repair.
     """
     ranges = locate_incidents(snapshot, incidents)
-    if not any(ranges):
+    if not any(ranges) and not any(map(len, find_displaced_rows(snapshot, incidents, ranges))):
         return Repair(snapshot)
     if current is None or current.graph.snapshot_id != snapshot.snapshot_id:
         current = Repair(snapshot)
     classifier = PairClassifier.from_snapshot(snapshot)
     sampled = sample_rows(range(snapshot.row_count))
     classes = classifier.classify_rows(snapshot, sampled)
-    incidents, index = list(incidents), next(index for index, rows in enumerate(ranges) if rows)
-    faulty_classes = classifier.classify_rows(snapshot, sample_rows(ranges[index]))
-    incidents[index], ranges[index] = correct_onset(
-        snapshot, incidents[index], ranges[index], (sampled, classes), faulty_classes
-    )
-    is_correct = ~np.any([(sampled >= rows.start) & (sampled < rows.stop) for rows in ranges], 0)
+    incidents = list(incidents)
+    if (index := next((index for index, rows in enumerate(ranges) if rows), None)) is not None:
+        faulty_classes = classifier.classify_rows(snapshot, sample_rows(ranges[index]))
+        incidents[index], ranges[index] = correct_onset(
+            snapshot, incidents[index], ranges[index], (sampled, classes), faulty_classes
+        )
+    displaced = find_displaced_rows(snapshot, incidents, ranges)
+    incident_rows = list(map(_unite_rows, ranges, displaced))
+    is_correct = ~np.any([find_members(sampled, rows) for rows in incident_rows], 0)
     has_baseline = is_correct.sum() >= MIN_BASELINE_ROW_COUNT
     baseline = (sampled[is_correct], classes[is_correct]) if has_baseline else None
 
     selections, open_filter = [], None
-    for incident, rows in zip(incidents, ranges, strict=True):
-        if not rows:
+    for incident, rows in zip(incidents, incident_rows, strict=True):
+        if not len(rows):
             continue
         sample = sample_rows(rows), classifier.classify_rows(snapshot, sample_rows(rows))
         row_filter = RowFilter.fit(snapshot, sample, baseline, incident, parameters, model)
         open_filter = row_filter if incident.is_open else None
+        if not isinstance(rows, range):
+            row_classes = classifier.classify_range(snapshot, rows)
+            selections.append(row_filter.select_rows(snapshot, rows, row_classes))
+            continue
         stop = rows.stop
         if current.row_filter:  # Without one, as after a restart, it has not judged every append.
             selected = row_filter.select_rows(snapshot, *sample)
@@ -72,9 +79,12 @@ def repair_stream(
             outdated_classes = classifier.classify_range(snapshot, outdated)
             selections.append(row_filter.select_rows(snapshot, outdated, outdated_classes))
         selections.append(current.select_rows(range(stop, rows.stop)))
-    changes = keep_unmatched_rows(merge_changes(selections), current)
+    changes = merge_changes(selections)
+    for change in changes:
+        change.rows.sort(kind="stable")  # The displaced rows of two incidents can interleave.
+    changes = keep_unmatched_rows(changes, current)
     graph = apply_changes(snapshot, changes, None)
-    affected_counts = list(map(count_affected_rows, incidents, map(len, ranges)))
+    affected_counts = list(map(count_affected_rows, incidents, map(len, incident_rows)))
     hidden_count = graph.snapshot_row_count - graph.transfer_count
     unrepaired_share = _estimate_unrepaired_share(hidden_count, incidents, affected_counts)
     residual_fault = estimate_residual_fault(
@@ -89,11 +99,19 @@ def repair_stream(
     return Repair(graph, changes, open_filter, unrepaired_share, residual_fault)
 
 
+def _unite_rows(rows: range, displaced: Rows) -> Rows | range:
+    """Return `rows` with the `displaced` ones, which are outside of it."""
+    if not len(displaced):
+        return rows
+    before, after = np.split(displaced, [displaced.searchsorted(np.uint32(rows.start))])
+    return np.concatenate([before, np.arange(rows.start, rows.stop, dtype=np.uint32), after])
+
+
 def _estimate_open_share(snapshot: Graph, repaired: Graph, incident: Incident) -> float:
     """Return `_estimate_unrepaired_share` of the rows of `incident` alone."""
     (rows,) = locate_incidents(snapshot, [incident])
-    hidden = repaired.overlay.removed_rows if repaired.overlay else np.empty(0)
-    hidden_count = int(np.count_nonzero((hidden >= rows.start) & (hidden < rows.stop)))
+    hidden = repaired.overlay.removed_rows if repaired.overlay else np.empty(0, np.uint32)
+    hidden_count = int(np.count_nonzero(find_members(hidden, rows)))
     affected_count = count_affected_rows(incident, len(rows))
     return _estimate_unrepaired_share(hidden_count, [incident], [affected_count])
 
