@@ -77,8 +77,44 @@ def test_row_that_commits_after_a_later_one_is_read_by_the_next_update(database,
     assert database.list_parts(query)[:-1] == earlier_parts
 
 
+@pytest.mark.parametrize("deleted_ids", ["1", "2", "1, 3", "1, 2, 3, 4, 5, 6, 7"])
+@pytest.mark.parametrize(
+    ("time_type", "value"),
+    [
+        ("timestamptz", "to_timestamp(1.7e9 + id)"),
+        ("date", "'2026-01-01'::date + id::int"),
+        ("text", "to_char(to_timestamp(1.7e9 + id * 9e5), 'YYYY-MM-DD')"),
+        ("bigint", "1.7e9 + id"),
+        ("float8", "1.7e9 + id"),
+        ("numeric(14, 2)", "1.7e9 + id"),
+    ],
+)
+def test_reloaded_rows_are_spooled_once(database, time_type, value, deleted_ids):
+    database.execute(f'CREATE TABLE rows (id bigserial, src int, dst int, "Timestamp" {time_type})')
+    query = "table=rows&cursor=id"
+    for _ in range(7):
+        database.execute(
+            "INSERT INTO rows (src, dst) VALUES (1, 2); "
+            f'UPDATE rows SET "Timestamp" = {value} WHERE "Timestamp" IS NULL'
+        )
+        database.list_parts(query)
+    database.execute(
+        f"WITH deleted AS (DELETE FROM rows WHERE id IN ({deleted_ids}) RETURNING *) "
+        'INSERT INTO rows (src, dst, "Timestamp") SELECT src, dst, "Timestamp" FROM deleted'
+    )
+    assert database.read_ids(query) == sorted(i for (i,) in database.execute("SELECT id FROM rows"))
+
+
+def test_expired_rows_do_not_rewrite_a_part_at_each_update(database):
+    for _ in range(6):
+        database.execute(f"{INSERT}; {INSERT}")
+        parts = database.list_parts("table=payments&cursor=id")
+    database.execute(f"DELETE FROM payments WHERE id = 1; {INSERT}")
+    assert database.list_parts("table=payments&cursor=id")[:-1] == parts
+
+
 @pytest.mark.xfail(
-    reason="new rows are added at once, but deleted ones leave only by the refresh",
+    reason="a row that returns with another timestamp leaves only by the refresh",
     raises=AssertionError,
     strict=True,
 )

@@ -5,7 +5,7 @@ only finds new rows quickly. The ranges below it are compared with the spool, as
 """
 
 import time
-from bisect import bisect_right
+from bisect import bisect_left, bisect_right
 from contextlib import AbstractContextManager
 from pathlib import Path
 
@@ -15,11 +15,12 @@ from psycopg.conninfo import conninfo_to_dict, make_conninfo
 from pyarrow.parquet import read_metadata
 
 from fedspectra.protocol.errors import InputError, locate_input_errors
+from fedspectra.tables.columns import Header
 from fedspectra.tables.parts import Listing
 from fedspectra.tables.source import TableOptions
 from fedspectra.tables.sources.postgresql_table import CursorRange, PostgresTable
 from fedspectra.tables.sources.spool import Spool
-from fedspectra.tables.sources.spool_parts import date_after_part
+from fedspectra.tables.sources.spool_parts import date_after_part, read_column_bounds
 from fedspectra.tables.sources.spooled_table import SpooledTable, lock_source_spool
 from fedspectra.tables.urls import Url
 
@@ -111,7 +112,12 @@ class PostgresSource:
                 share = abs(started_at - spool.record.updated_at) / self._refresh_period
                 if (storage := table.describe_storage()) != spool.record.storage:
                     spool.record.storage, share = storage, 1  # Any range can have other rows.
-                _Mirror(table, spool, self._cursor).update_ranges(share)
+                mirror, earlier_names = _Mirror(table, spool, self._cursor), {*spool.record.parts}
+                mirror.update_ranges(share)
+                header = Header(self._name, [*table.column_types])
+                time_name = self._options.columns.get("timestamp", "timestamp")
+                for column in header.list_spellings(time_name):
+                    mirror.remove_replaced_rows(earlier_names, column)
             else:
                 _replace_rows(table, spool)
         spool.record.updated_at = started_at
@@ -189,6 +195,39 @@ class _Mirror:
                 boundaries.append(self._add_rows(rows))
             elif not record.parts:
                 self._spool.add_part(rows)
+
+    def remove_replaced_rows(self, earlier_names: set[str], time_column: str) -> None:
+        """Compare each range that has lost rows, and has a `time_column` value of an added row.
+
+        A row that was deleted and inserted again has a new cursor value, so it would be spooled
+        twice until the refresh. A window's expired rows are left to the refresh, because their
+        removal would rewrite a part at each update.
+
+        Args:
+            earlier_names: The parts from before `update_ranges`.
+        """
+        spool, parts, boundaries = self._spool, self._record.parts, self._record.boundaries
+        bounds = {
+            name: read_column_bounds(spool.directory / name, time_column)
+            for name in (earlier_names & parts.keys() if parts.keys() - earlier_names else ())
+        }
+        indices: set[int] = set()
+        for added_name in parts.keys() - earlier_names if bounds else ():
+            times = spool.read_part(added_name, [time_column]).to_series()
+            times = times.drop_nulls().unique().sort()
+            for name, each in [*bounds.items()]:
+                if each and bisect_left(times, each[0]) == bisect_right(times, each[1]):
+                    continue
+                if spool.read_part(name, [time_column]).to_series().is_in(times.implode()).any():
+                    first = bisect_left(boundaries, parts[name].min_cursor)
+                    last = bisect_left(boundaries, parts[name].max_cursor)
+                    indices.update(range(first, last + 1))
+                    del bounds[name]
+        ranges = map(CursorRange, [None, *boundaries], boundaries)
+        for selected in [each for index, each in enumerate(ranges) if index in indices]:
+            spooled_count = sum(map(len, self._read_range(selected, [self._cursor_name])))
+            if self._table.count_rows(selected) != spooled_count:
+                self._compare_range(selected)
 
     def _compare_range(self, selected: CursorRange) -> None:
         """Add the `selected` rows that the spool lacks as a part, and remove the deleted ones."""

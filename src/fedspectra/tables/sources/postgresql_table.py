@@ -99,6 +99,10 @@ class PostgresTable:
                 content += row
         yield self._parse_rows(content, names)
 
+    def count_rows(self, selected: CursorRange) -> int:
+        query = sql.SQL("SELECT count(*) {}").format(self._format_range(selected))
+        return int(self._connection.execute(query).fetchall()[0][0])
+
     def reject_null_cursors(self) -> None:
         """Raise `InputError` if a row has no cursor value, because no range would have it."""
         query = sql.SQL("SELECT FROM {} WHERE {} IS NULL LIMIT 1")

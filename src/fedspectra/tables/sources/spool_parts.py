@@ -4,10 +4,12 @@ import io
 import os
 from contextlib import suppress
 from pathlib import Path
+from typing import Any
 
 import polars as pl
 import pyarrow as pa
 import xxhash
+from pyarrow.parquet import read_metadata
 
 from fedspectra.protocol.errors import InputError
 from fedspectra.system.files import replace_atomically
@@ -87,6 +89,21 @@ def read_spooled_part(path: Path, columns: list[str] | None = None) -> pl.DataFr
     except pl.exceptions.PolarsError as error:
         _verified_revisions.pop(path, None)  # A failing disk changes no revision.
         raise OSError(f"{path} is damaged ({error})") from error
+
+
+def read_column_bounds(path: Path, column: str) -> tuple[Any, Any] | None:
+    """Return the bounds of `column` in the statistics of the part at `path`, if it has those."""
+    try:
+        metadata = read_metadata(path)
+    except (OSError, pa.ArrowException):
+        return None  # `read_spooled_part` reports the damage.
+    index = metadata.schema.names.index(column)
+    groups = [
+        metadata.row_group(i).column(index).statistics for i in range(metadata.num_row_groups)
+    ]
+    if not groups or not all(each is not None and each.has_min_max for each in groups):
+        return None
+    return min(each.min for each in groups), max(each.max for each in groups)
 
 
 def _check_content(content: bytes | None) -> None:
