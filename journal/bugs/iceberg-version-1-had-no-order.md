@@ -6,7 +6,7 @@ Found by a model that tested the clients and connectors, on real processes. Rele
 
 **Cause.** Version 1 has no sequence numbers, so every file had 0.
 
-**Fix.** Such a file gets the time of its snapshot, made ascending along the ancestors. Files from after an upgrade to version 2 follow them. The row order keeps an append's number if its snapshot expires.
+**Fix.** Such a file gets the time of its snapshot, made ascending along the ancestors. Files from after an upgrade to version 2 follow them. The row order [keeps a file's number](expired-iceberg-snapshot-lost-correction.md) if its snapshot expires.
 
 **Not covered.** Files whose snapshots expired before the client saw them have no order among themselves. Those that 0.4 has read get theirs when the table is next read whole.
 

@@ -59,6 +59,10 @@ class Bank:
     def delete_labels(self, predicate):
         (self.table or DeltaTable(self.directory / "labels")).delete(predicate)
 
+    def expire_snapshots(self):
+        expired_ids = [each.snapshot_id for each in self.table.snapshots()[:-1]]
+        self.table.maintenance.expire_snapshots().by_ids(expired_ids).commit()
+
     def ingest_first_label(self):
         return (self.store.ingest(self.source) or self.store.get_latest()).labels[0]
 
@@ -107,8 +111,7 @@ def test_appends_of_iceberg_version_1_keep_their_order(tmp_path, catalog, is_eac
         bank.append_labels((1, label))
         assert not is_each_ingested or bank.ingest_first_label() == label
     assert (bank.ingest_first_label(), bank.store.read_problems()) == (1, ())
-    expired_ids = [each.snapshot_id for each in bank.table.snapshots()[:-1]]
-    bank.table.maintenance.expire_snapshots().by_ids(expired_ids).commit()
+    bank.expire_snapshots()
     bank.delete_labels("account_id = 2")  # The whole table is then read again.
     assert (bank.ingest_first_label(), bank.store.read_problems()) == (1, ())
     bank.append_labels((1, 0))
@@ -118,6 +121,29 @@ def test_appends_of_iceberg_version_1_keep_their_order(tmp_path, catalog, is_eac
     for label in (1, 0):
         bank.append_labels((1, label))
         assert (bank.ingest_first_label(), bank.store.read_problems()) == (label, ())
+
+
+@pytest.mark.parametrize("format_version", [1, 2])
+@pytest.mark.parametrize("is_overwrite", [False, True], ids=["append", "overwrite"])
+@pytest.mark.parametrize("is_ingested", [False, True], ids=["unread", "read"])
+def test_correction_outlasts_the_expiry_of_its_snapshot(
+    tmp_path, catalog, format_version, is_overwrite, is_ingested
+):
+    bank = Bank(tmp_path, catalog, "iceberg", format_version)
+    bank.append_labels((1, 1))
+    assert bank.ingest_first_label() == 1
+    if is_overwrite:
+        bank.table.overwrite(create_labels((1, 0)).to_arrow(), "account_id = 2")
+    else:
+        bank.append_labels((1, 0))
+    assert not is_ingested or bank.ingest_first_label() == 0
+    bank.append_labels((2, 1))
+    bank.expire_snapshots()
+    assert (bank.ingest_first_label(), bank.store.read_problems()) == (0, ())
+    bank.delete_labels("account_id = 2")  # The whole table is then read again.
+    assert (bank.ingest_first_label(), bank.store.read_problems()) == (0, ())
+    bank.append_labels((1, 1))
+    assert (bank.ingest_first_label(), bank.store.read_problems()) == (1, ())
 
 
 RELOADS = {

@@ -193,6 +193,7 @@ class RowHistory:
         by_key = {part.key: part for part in saved.parts}
         missing_keys = by_key.keys() - {part.key for part in (*kept, *added)}
         by_name = {by_key[key].position.name: by_key[key] for key in missing_keys}
+        last_sequence = max((part.position.sequence or 0 for part in saved.parts), default=0)
         parts = []
         for number, part in enumerate(added, saved.next_part_number):
             old = by_key.get(part.key)
@@ -200,9 +201,12 @@ class RowHistory:
             old = old or by_name.pop(position.name, None)
             first_arrival = old.position.first_arrival if old else arrival
             position = position._replace(first_arrival=first_arrival)
+            if position.sequence == 0 and (position.is_append or position.is_rewrite):
+                # Its commit has expired. If the part is new, no saved one is known to follow it.
+                sequence = old.position.sequence if old else last_sequence
+                position = position._replace(sequence=sequence)
             if old and old.position.is_append:
-                sequence = position.sequence or old.position.sequence  # Its commit can expire.
-                position = position._replace(sequence=sequence, is_rewrite=False, is_append=True)
+                position = position._replace(is_rewrite=False, is_append=True)
             elif old and old.position.is_rewrite:  # The log does not show a reload.
                 position = position._replace(is_rewrite=True, is_append=False)
             parts.append(
