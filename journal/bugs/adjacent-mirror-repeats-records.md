@@ -8,7 +8,7 @@ Found by a model that read the fix of [a log with higher offsets](log-with-highe
 
 **Fix.** If that record is no later than the last one that was read, the content decides: it is another log if the spool has the record's value with no earlier time, or if the partition has the last record at another offset.
 
-**Not covered.** A mirror that starts there with a record that the spool lacks, and has not reached the last one yet.
+**Not covered.** A mirror that starts there with a record that the spool lacks, and has not reached the last one yet. `test_lagging_adjacent_mirror_that_starts_with_an_unknown_record_repeats_none` is its expected failure.
 
 **Cost.** Only in that case, two columns of the later parts and the partition are read once more. The same log counts as a mirror if that record repeats a spooled value and is not later than it. The record is then skipped.
 A first version ignored the time, so any repeated value could be skipped.

@@ -8,7 +8,7 @@ A model that read the comparison of logs gave it as a lead. A test with a simula
 
 **Fix.** Once a record follows the gap, the partition is checked like [one that starts after the last offset](adjacent-mirror-repeats-records.md). An erasure's end is checked for its last records too.
 
-**Not covered.** A mirror with lower offsets that has compacted the last read record as well.
+**Not covered.** A mirror with lower offsets that has compacted the last read record as well. The test's case "lower offsets and compacted" is its expected failure.
 
 **Cost.** One more read of a partition whose last read record was compacted. A new spool reads a compacted topic twice if an erasure's last record is gone.
 

@@ -527,10 +527,40 @@ def test_adjacent_mirror_that_starts_with_an_unknown_record_repeats_none(bank):
     assert bank.read_amounts() == [2, 3, 4]
 
 
+@pytest.mark.xfail(
+    reason="until it has the last read record, the mirror equals the same log after its retention",
+    raises=AssertionError,
+    strict=True,
+)
+def test_lagging_adjacent_mirror_that_starts_with_an_unknown_record_repeats_none(bank):
+    now = time.time()
+    bank.ingest_records(create_transfers([2, 3]), age_seconds=60, now=now)
+    bank.cluster.recreate_topic("transfers")
+    bank.cluster.send_records("transfers", create_transfers([1, 1]), age_seconds=90)
+    bank.cluster.delete_records("transfers", 2)
+    bank.cluster.send_records("transfers", create_transfers([1]), age_seconds=90)
+    for amount in (2, 3):
+        bank.ingest_records(create_transfers([amount]), age_seconds=60, now=now)
+    bank.ingest_records(create_transfers([4]))
+    assert [amount for amount in bank.read_amounts() if amount != 1] == [2, 3, 4]
+
+
 @pytest.mark.parametrize(
     "amounts",
-    [[3, 4, None, 5], [0, 1, None, 2, 3, 4, 5], [1, 2, None, 4, 5]],
-    ids=["lower offsets", "higher offsets", "compacted"],
+    [
+        pytest.param([3, 4, None, 5], id="lower offsets"),
+        pytest.param([0, 1, None, 2, 3, 4, 5], id="higher offsets"),
+        pytest.param([1, 2, None, 4, 5], id="compacted"),
+        pytest.param(
+            [2, 4, None, 5],
+            id="lower offsets and compacted",
+            marks=pytest.mark.xfail(
+                reason="without the last read record, the mirror counts as the compacted log",
+                raises=AssertionError,
+                strict=True,
+            ),
+        ),
+    ],
 )
 def test_log_with_a_gap_at_the_last_read_offset_gives_each_record_once(bank, monkeypatch, amounts):
     class CompactedConsumer(Consumer):
