@@ -23,6 +23,7 @@ from fedspectra.protocol.policy import Policy, RoundPolicy
 from fedspectra.tables import BankSource
 from tests.support.client.scoring.published import read_latest_scores
 from tests.support.coordinator.cluster import Cluster
+from tests.support.coordinator.restore.steps import back_up, restore_cluster, stop_cluster
 from tests.support.learning.examples.streams import MODEL, TIMELINE, list_examples
 from tests.support.polling import wait_until
 
@@ -202,3 +203,25 @@ async def test_bank_with_vanished_accounts_applies_new_features_once_they_return
     assert open_latest_snapshot(client.config.state_directory).account_count == len(accounts)
     consortium.write_accounts("a", has_flag=True)
     await consortium.wait_for_manifest(lambda manifest: count_trained(manifest) == 3)
+
+
+async def test_feature_is_removed_again_after_a_restore_although_no_bank_has_its_column(consortium):
+    cluster, (removed_name, *names) = consortium.cluster, MODEL.feature_names
+    model = replace(MODEL, feature_names=tuple(names))
+    await back_up(cluster)
+    await consortium.operator.set_policy(replace(POLICY, model=model))
+    await consortium.wait_for_manifest(lambda each: each.policy.model == model)
+    for name, client in consortium.clients.items():
+        await wait_until(lambda c=client: c.graphs.current.graph.feature_names == tuple(names))
+        path = cluster.directory / f"{name}-accounts.parquet"
+        pl.read_parquet(path).drop(removed_name).write_parquet(path.with_suffix(".tmp"))
+        path.with_suffix(".tmp").replace(path)
+    await stop_cluster(cluster, 0)
+    await restore_cluster(cluster, 10_000, "backup")
+    await wait_until(lambda: all(i.health.model_problem for i in consortium.clients.values()))
+
+    await consortium.operator.set_policy(replace(POLICY, model=model))
+
+    await consortium.wait_for_manifest(
+        lambda each: each.policy.model == model and count_trained(each) == 3
+    )

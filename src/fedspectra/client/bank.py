@@ -262,6 +262,9 @@ class Client:
         can_train = self._readiness.can_train(model_version)
         trained = await self._steps.run_step("training", train) if can_train else None
         update = trained or train(skip_training=True)
+        if not can_train and self._readiness.ready_proposal:
+            # The switch needs a round with a quorum, to which a failed update does not count.
+            update = replace(update, has_no_training_data=True)
         report = msgspec.structs.replace(
             update.report,
             ready_proposal=self._readiness.ready_proposal,
