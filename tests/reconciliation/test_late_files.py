@@ -50,6 +50,18 @@ def test_drop_that_has_ended_within_the_allowed_lateness_is_flagged_after_it(run
     assert 12 <= (incident.ended_at - START_TIME) / 300 <= 19  # As without `allowed_lateness`.
 
 
+@pytest.mark.xfail(
+    reason="a long window dilutes the ended drop to a weak one", raises=AssertionError, strict=True
+)
+@pytest.mark.parametrize(
+    ("field_name", "expected", "tolerance"),
+    [("ended_at", START_TIME + 300 * 12, 600), ("rate", 0.25, 0.1)],
+)
+def test_short_strong_drop_has_its_end_and_rate(runs, field_name, expected, tolerance):
+    (incident,) = runs[1].incidents.values()
+    assert getattr(incident, field_name) == pytest.approx(expected, abs=tolerance)
+
+
 @pytest.mark.parametrize(("allowed_lateness", "expected"), [(None, 0), (900, 900)])
 def test_timeline_of_a_client_has_its_declared_lateness(tmp_path, allowed_lateness, expected):
     accounts, transfers = tmp_path / "accounts.parquet", tmp_path / "transfers.parquet"
