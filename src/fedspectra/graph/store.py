@@ -361,6 +361,7 @@ class GraphStore:
             )
         if record and plan.may_repeat_transfers():
             layout = replace(layout, is_compaction=layout.sum_rows() == record.layout.sum_rows())
+            ingested = ingested if layout.is_compaction else plan.date_compactions(ingested)
         if self._saves_order:
             if not change["transfers"].is_empty:
                 save_part_order(self._order_directory, ingested.transfers)

@@ -2,6 +2,7 @@
 
 import os
 import socket
+import time
 import uuid
 from contextlib import suppress
 from datetime import UTC, datetime
@@ -17,9 +18,10 @@ from pyiceberg.catalog import load_catalog
 from fedspectra.client.config import load_client_config
 from fedspectra.client.readiness import ModelReadiness
 from fedspectra.graph.store import GraphStore
+from fedspectra.learning.examples.erased_keys import _get_delivery_time
 from fedspectra.protocol.errors import InputError
 from fedspectra.protocol.model import ModelSpec
-from fedspectra.tables import list_location, list_parts, parse_url
+from fedspectra.tables import BankSource, list_location, list_parts, parse_url
 from fedspectra.tables.sources import iceberg, objects
 from tests.support.guides import ingest_documented_source
 from tests.support.tables.servers import find_free_ports, run_seaweedfs
@@ -268,6 +270,29 @@ def test_compaction_does_not_renew_the_age_of_the_data(bank, monkeypatch):
     monkeypatch.setattr(objects.ObjectPart, "read_write_time", lambda _: float("inf"))
     assert bank.ingest().transfer_count == 6
     assert bank.store.find_delivery_time() == delivered_at
+
+
+@pytest.mark.parametrize("has_expiry", [False, True])
+def test_append_that_is_compacted_before_its_listing_is_a_delivery(tmp_path, has_expiry):
+    path, rows = tmp_path / "transfers", pl.DataFrame({"src": [1, 2], "dst": 1})
+    pl.DataFrame({"account_id": [1, 2]}).write_parquet(tmp_path / "accounts.parquet")
+    source = BankSource(accounts=tmp_path / "accounts.parquet", transfers=path)
+    store = GraphStore(tmp_path / "graphs")
+    for day in (1, 2):
+        write_deltalake(path, rows.with_columns(amount=float(day)), mode="append")
+    store.ingest(source)
+    delivered_at = store.find_delivery_time()
+    time.sleep(0.05)  # Modification times have a coarse resolution.
+    write_deltalake(path, rows.with_columns(amount=3.0), mode="append")
+    if has_expiry:
+        DeltaTable(path).delete("amount = 1")
+    DeltaTable(path).optimize.compact()
+
+    graph = store.ingest(source)
+
+    assert store.find_delivery_time() > delivered_at
+    # The file also has old rows, so it must not make an erased account a new customer's.
+    assert _get_delivery_time(graph, 0) == 0
 
 
 def create_corrected_labels(bank, create_iceberg_table):

@@ -1,5 +1,7 @@
 """Decides which files an ingest reads, given the problems that reading has found so far."""
 
+import math
+import time
 from collections.abc import Callable, Mapping
 from functools import partial
 
@@ -99,6 +101,23 @@ class IngestPlan:
         stored_keys = {part.key for part in self.stored.transfers}
         new_parts = (part for part in self.parts["transfers"] if part.key not in stored_keys)
         return {part.is_compaction for part in new_parts} == {True}
+
+    def date_compactions(self, ingested: IngestedSource) -> IngestedSource:
+        """Return `ingested` with the new compactions of transfers as deliveries of unread rows.
+
+        Their rows precede the file's write, so an erasure still takes them for possibly old ones.
+        """
+        new_keys = {p.key for p in ingested.transfers} - {p.key for p in self.stored.transfers}
+        times = {
+            part.key: min(time.time(), math.nextafter(part.read_write_time(), 0))
+            for part in self.parts["transfers"]
+            if part.is_compaction and part.key in new_keys
+        }
+        transfers = (
+            replace(part, delivered_at=times[part.key]) if part.key in times else part
+            for part in ingested.transfers
+        )
+        return replace(ingested, transfers=tuple(transfers))
 
     def has_deleted_files(self) -> bool:
         """Return whether a file was deleted or moved after this plan had listed it."""
