@@ -93,6 +93,17 @@ def test_amounts_named_after_a_currency_are_converted(tmp_path, name):
 TRANSFERS = "src,dst,amount,timestamp\n11,12,1.25,5\n11,13,2.5,5\n"
 
 
+@pytest.mark.parametrize("row", ["Record count:,2,,", "T,0002,3.75,", "Jumlah,,2,"])
+def test_trailer_with_the_row_count_is_refused_under_any_caption(tmp_path, row):
+    with pytest.raises(InputError, match="is a total row"):
+        read_parts(tmp_path, f"{TRANSFERS}{row}\n")
+
+
+@pytest.mark.parametrize("row", ["VAULT,2,9.5,6", "VAULT,12,9.5,", "11,2,9.5,"])
+def test_last_transfer_that_resembles_a_row_count_is_read(tmp_path, row):
+    assert len(read_parts(tmp_path, f"{TRANSFERS}{row}\n")) == 3
+
+
 @pytest.mark.parametrize("row", ["11,TOTAL,9.5,6", "Summa,12,9.5,6"])
 def test_last_transfer_of_an_account_named_like_a_total_is_read(tmp_path, row):
     assert len(read_parts(tmp_path, f"{TRANSFERS}{row}\n")) == 3

@@ -35,19 +35,30 @@ def reject_trailer_row(batch: pl.DataFrame, roles: Mapping[str, str], context: F
 
     `roles` maps roles to the columns of `batch`. A transfer has a value for each role, of which
     none is the number of the preceding rows or the sum of their amounts. Without a time
-    column, only a payee can have such a name.
+    column, only a payee can have such a name. In a row with that number and without a time, any id
+    without a digit is a caption.
     """
     if context.separator is None:
         return
     cells = {role: batch[roles[role]].tail(1) for role in _TRAILER_ROLES if role in roles}
-    if not (captions := [role for role, cell in cells.items() if has_caption(cell)]):
+    captions = [role for role, cell in cells.items() if has_caption(cell)]
+    lacks_time = "timestamp" in cells and clean_text(cells["timestamp"]).has_nulls()
+    if not captions and not lacks_time:
         return
-    others = {role: clean_text(cell)[0] for role, cell in cells.items() if role != captions[0]}
+    texts = {role: clean_text(cell)[0] for role, cell in cells.items()}
+    has_count = str(context.row_offset + len(batch) - 1) in (
+        (texts.get(role) or "").lstrip("0") for role in ("src", "dst", "amount")
+    )
+    if has_count and lacks_time:
+        captions += [
+            role for role, text in texts.items() if text and not any(map(str.isdigit, text))
+        ]
+    if not captions:
+        return
+    others = {role: text for role, text in texts.items() if role != captions[0]}
     is_total = captions[0] not in ("src", "dst") or len(captions) > 1 or None in others.values()
     is_total |= "timestamp" not in roles and captions[0] == "src"
-    is_total |= str(context.row_offset + len(batch) - 1) in (
-        (others.get(role) or "").lstrip("0") for role in ("src", "dst", "amount")
-    )
+    is_total |= has_count
     is_last = pl.int_range(len(batch), eager=True) == len(batch) - 1
     if not is_total and "amount" in roles:
         amounts = convert_numbers(batch[roles["amount"]], context, pl.Float32())
