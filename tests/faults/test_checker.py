@@ -163,6 +163,11 @@ def invent_revocation(editor):
         manifest["revoked_clients"] = ["a"]
 
 
+def invent_rollback_version(editor):
+    with editor.edit_manifest() as manifest:
+        manifest["lineage"]["rollback_version"] = 1
+
+
 def accept_baseline_unasked(editor):
     with editor.edit_manifest() as manifest:
         manifest["accepted_baselines"] = ["a"]
@@ -251,6 +256,7 @@ def seal_with_too_few_contributors(editor):
         (count_interval_twice, "exactly_once", "again"),
         (count_evidence_of_later_graph, "quorum", "from after its graph version"),
         (count_update_from_before_a_rollback, "exactly_once", "after the rollback in version 1"),
+        (invent_rollback_version, "auditable_and_private", "rollback_version 1, expected 0"),
         (accept_baseline_unasked, "auditable_and_private", "without a request"),
         (keep_version_on_no_disk, "durable_versions", "only 0 disks hold the model of version 2"),
         (drop_update_of_the_open_round, "exactly_once", "'update_id': 'last'"),

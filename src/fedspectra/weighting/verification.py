@@ -200,6 +200,10 @@ class ChainVerifier:
     def _check_inheritance(self, manifest: Manifest, parent: Manifest) -> Iterator[str]:
         """Only training creates a model, and only the operator's amendment changes the policy."""
         policy, is_amendment = manifest.policy, manifest.origin == "rollback"
+        if manifest.lineage and parent.lineage:
+            actual, expected = manifest.lineage.rollback_version, parent.lineage.rollback_version
+            if actual != expected and not (is_amendment and actual == manifest.version):
+                yield f"rollback_version is {actual}, expected the parent's {expected}"
         if manifest.origin == "model_change":
             yield from _check_model_change(manifest, parent)
             return

@@ -12,6 +12,7 @@ from tests.faults.checker.audit import (
     check_evidence,
     check_norms,
     check_policies,
+    check_rollback_versions,
     check_weights,
 )
 from tests.faults.checker.mailbox import check_mailbox
@@ -58,6 +59,7 @@ PROMISES = {
         check_acceptances,
         check_norms,
         check_policies,
+        check_rollback_versions,
         check_traffic,
     ),
     "served_scores": (check_served_scores,),

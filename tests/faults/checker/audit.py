@@ -24,6 +24,21 @@ def check_weights(record: Record) -> Iterator[str]:
             yield from compare_fields(entry, expected)
 
 
+def check_rollback_versions(record: Record) -> Iterator[str]:
+    """`rollback_version`, which lowers the clip bound, follows the operator's recorded requests."""
+    manifests = (record.read_json(record.digests[each, "manifest"]) for each in record.versions)
+    for parent, manifest in itertools.pairwise(manifests):
+        version = manifest["version"]
+        if "lineage" not in parent and parent["version"]:
+            continue  # Release 0.4 has published the parent.
+        expected = parent.get("lineage", {}).get("rollback_version", 0)
+        if version in record.rollbacks and record.get_origin(version) == "rollback":
+            expected = version
+        actual = manifest.get("lineage", {}).get("rollback_version", 0)
+        if actual != expected and ("lineage" in manifest or "lineage" in parent):
+            yield f"version {version} has rollback_version {actual}, expected {expected}"
+
+
 def check_acceptances(record: Record) -> Iterator[str]:
     """No workload accepts a baseline, so a manifest that lists one has cleared a bank unasked."""
     for manifest in record.iter_manifests():

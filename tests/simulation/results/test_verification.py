@@ -1,6 +1,8 @@
 """The forgeries rewrite the head and its key too, so only the recomputation can reveal them."""
 
+import hashlib
 import math
+from functools import partial
 
 import msgspec
 import polars as pl
@@ -10,6 +12,7 @@ from msgspec.structs import replace
 from fedspectra.operator.run_layout import RunLayout
 from fedspectra.operator.run_verification import verify_run
 from fedspectra.protocol.errors import InputError, VerificationError
+from fedspectra.protocol.lineage import Lineage
 from fedspectra.protocol.manifest import Manifest
 from tests.support.simulation.results.runs import write_manifest
 from tests.support.simulation.results.verification import (
@@ -139,3 +142,15 @@ def test_changed_decisions_table_is_detected(example_run):
 def test_empty_directory_does_not_verify(tmp_path):
     with pytest.raises(InputError, match="no versions found"):
         verify_run(tmp_path)
+
+
+def test_invented_rollback_version_is_detected(example_run):
+    layout = RunLayout(example_run)
+    path = layout.get_manifest_path(HEAD - 1)
+    parent = msgspec.json.decode(path.read_bytes(), type=Manifest)
+    write_manifest(layout, replace(parent, lineage=Lineage()))
+    parent_digest = hashlib.sha256(path.read_bytes()).hexdigest()
+    lineage = Lineage(rollback_version=1)
+    forge_head(example_run, partial(replace, parent_digest=parent_digest, lineage=lineage))
+    with pytest.raises(VerificationError, match="rollback_version is 1, expected the parent's 0"):
+        verify_run(example_run)
