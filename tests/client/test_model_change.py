@@ -222,6 +222,6 @@ async def test_feature_is_removed_again_after_a_restore_although_no_bank_has_its
 
     await consortium.operator.set_policy(replace(POLICY, model=model))
 
-    await consortium.wait_for_manifest(
-        lambda each: each.policy.model == model and count_trained(each) == 3
-    )
+    # The deferral of the failed updates can take much of the timeout of `wait_for_manifest`.
+    await wait_until(lambda: cluster.replicas[0].chain.latest.policy.model == model)
+    await consortium.wait_for_manifest(lambda each: count_trained(each) == 3)
