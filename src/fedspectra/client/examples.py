@@ -62,7 +62,9 @@ def record_examples(
         if stored and stored.origin and stored.origin.previous_snapshot_id == snapshot.snapshot_id:
             return stored  # A killed process has recorded the next snapshot already.
         stored = migrate_keys(stored or Examples(), snapshot, previous)
-        stored = _record_faulty_snapshots(stored, model_version)
+        snapshot_ids = snapshot.snapshot_id, previous and previous.snapshot_id
+        is_continued = stored.origin is None or stored.origin.snapshot_id in snapshot_ids
+        stored = _record_faulty_snapshots(stored, model_version, is_continued=is_continued)
         accepted = stored.origin.accepted_incidents if stored.origin else ()
         fixed = _list_fixed_incidents(model_version, accepted)
         closed = [
@@ -154,22 +156,36 @@ def _get_faulty_periods(examples: Examples) -> dict[int, Interval]:
     return examples.origin.faulty_periods if examples.origin else {}
 
 
-def _record_faulty_snapshots(examples: Examples, model_version: ModelVersion) -> Examples:
-    """Return `examples` with the snapshots that an open incident without an onset has flagged."""
-    if examples.origin is None or (entry := model_version.entry) is None:
+def _record_faulty_snapshots(
+    examples: Examples, model_version: ModelVersion, *, is_continued: bool
+) -> Examples:
+    """Return `examples` with the snapshots that an open incident without an onset has flagged.
+
+    Each graph store numbers its snapshots from 1. Unless the current one `is_continued` from the
+    snapshot of `examples`, their numbers are discarded. They then apply only to an incident that
+    they have recorded before, or whose entry has the id of one of their snapshots.
+    """
+    if (origin := examples.origin) is None:
         return examples
-    periods = {}
-    for incident in _list_incidents(model_version):
-        times = [*_get_faulty_periods(examples).get(incident.opened_version, ())]
-        if incident.is_open and incident.started_at is None:
-            times += (
-                recorded_at
-                for number, recorded_at in examples.origin.snapshot_times.items()
-                if incident.first_snapshot <= number <= entry.snapshot
-            )
-        if times:
-            periods[incident.opened_version] = min(times), max(times)
-    origin = msgspec.structs.replace(examples.origin, faulty_periods=periods)
+    if entry := model_version.entry:
+        periods, own_ids = {}, {origin.snapshot_id, origin.previous_snapshot_id} - {None}
+        has_same_numbers = is_continued or entry.snapshot_id in own_ids
+        for incident in _list_incidents(model_version):
+            times = [*origin.faulty_periods.get(incident.opened_version, ())]
+            if incident.is_open and incident.started_at is None and (times or has_same_numbers):
+                first_snapshot = incident.first_snapshot
+                if has_same_numbers:  # They may have restarted while the incident was open.
+                    first_snapshot = min(first_snapshot, entry.snapshot)
+                times += (
+                    recorded_at
+                    for number, recorded_at in origin.snapshot_times.items()
+                    if first_snapshot <= number <= entry.snapshot
+                )
+            if times:
+                periods[incident.opened_version] = min(times), max(times)
+        origin = msgspec.structs.replace(origin, faulty_periods=periods)
+    if not is_continued:
+        origin = msgspec.structs.replace(origin, snapshot_times={})
     return replace(examples, origin=origin)
 
 

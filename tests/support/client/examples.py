@@ -28,7 +28,7 @@ OPEN_INCIDENT = Incident(
 def create_version(*incidents):
     policy = Policy(model=MODEL, training=TrainingSpec(local_steps=1))
     entry = SimpleNamespace(
-        incidents=incidents, cursors={}, diagnosis=None, flagged=False, snapshot=2
+        incidents=incidents, cursors={}, diagnosis=None, flagged=False, snapshot=2, snapshot_id=""
     )
     return ModelVersion(
         1, policy, create_initial_parameters(MODEL, 0), entry if incidents else None
