@@ -101,9 +101,11 @@ class Machine:
                 raise
         return graphs
 
-    def exchange_directives(self):
+    def exchange_directives(self, is_standby=True):
         """Run the client's exchange once, and apply what it brings."""
-        participant = SimpleNamespace(is_standby=True, request_record=self.bank.request_record)
+        participant = SimpleNamespace(
+            is_standby=is_standby, conflict_count=0, request_record=self.bank.request_record
+        )
 
         async def run_once():
             exchange = DirectiveExchange(self.config, participant, SimpleNamespace(is_shared=True))

@@ -19,6 +19,7 @@ import msgspec
 
 from fedspectra.client.config import ClientConfig
 from fedspectra.client.standby import directives
+from fedspectra.client.standby.directive_keys import derive_directive_key, record_directive_keys
 from fedspectra.client.standby.inventory import STATE_ENTRIES, Inventory
 from fedspectra.protocol.errors import ConfigurationError, StorageError
 from fedspectra.protocol.kit import read_kit
@@ -44,6 +45,7 @@ def write_bank_backup(config: ClientConfig, path: Path) -> Inventory:
         raise ConfigurationError(f"{directory} has no state yet. Run `fedspectra client` first.")
     config.check_outside_input(path, "the backup")
     directives.update_directives(directory, lambda _: directives.Directives(is_shared=True))
+    record_directive_keys(directory, [derive_directive_key(config.kit_directory)])
     with replace_atomically(path) as temporary_path:
         with zipfile.ZipFile(temporary_path, "w") as archive:
             archive.writestr(_FORMAT_NAME, name)

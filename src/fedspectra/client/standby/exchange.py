@@ -21,6 +21,11 @@ from fedspectra.client.health import Health
 from fedspectra.client.known_header import read_version_time
 from fedspectra.client.participant import Participant
 from fedspectra.client.scoring.marker_lock import MarkerLock
+from fedspectra.client.standby.directive_keys import (
+    derive_directive_key,
+    load_directive_keys,
+    record_directive_keys,
+)
 from fedspectra.client.standby.directives import (
     PADDING_BYTES,
     Directives,
@@ -29,7 +34,6 @@ from fedspectra.client.standby.directives import (
 )
 from fedspectra.client.standby.pin_lock import announce_pin, reset_pin_marker
 from fedspectra.client.standby.snapshots import SnapshotNames
-from fedspectra.pki.keys import derive_secret
 from fedspectra.protocol.bank_records import DIRECTIVES_PATH
 from fedspectra.tables.erasure_ages import correct_erasure_times
 from fedspectra.tables.erasures import Erasure, load_erasures
@@ -54,7 +58,10 @@ class DirectiveExchange:
         self, config: ClientConfig, participant: Participant, names: SnapshotNames
     ) -> None:
         self._config, self._participant, self._names = config, participant, names
-        self._cipher = AESGCM(derive_secret(config.kit_directory, "directives"))
+        self._key = derive_directive_key(config.kit_directory)
+        with suppress(OSError):  # `backup-bank` records it too.
+            record_directive_keys(config.state_directory, [self._key])
+        self._unreadable_content = b""
         self._reported_conflict_count = 0
         self._exchanged: Directives | None = None
         self._posted: Directives | None = None
@@ -151,8 +158,8 @@ class DirectiveExchange:
         if (content := await self._participant.request_record("GET", DIRECTIVES_PATH)) is None:
             self._exchanged = local
             return
-        remote = self._decrypt(content)
-        merged = local.merge_directives(remote, confirmed_time)
+        remote = self._decrypt(content, self._key)
+        merged = local.merge_directives(remote or self._decrypt_earlier(content), confirmed_time)
         self._names.is_shared |= merged.has_standby
         self._foreign_erasures |= {*merged.erasures} - {*local.erasures}
         if self._participant.is_standby and merged.conflict_count > local.conflict_count:
@@ -166,7 +173,7 @@ class DirectiveExchange:
             self._has_new_erasures.set()
         if merged.is_shared:
             await asyncio.to_thread(reset_pin_marker, directory, merged.pin)
-            await self._share_directives(merged, remote)
+            await self._share_directives(merged, remote or Directives())
         if merged.pin != local.pin:
             version = merged.pin.version
             logger.info("The pinned version is %s, as ordered on another machine", version)
@@ -196,12 +203,26 @@ class DirectiveExchange:
     def _encrypt(self, directives: Directives) -> bytes:
         content, nonce = msgspec.json.encode(directives), os.urandom(_NONCE_BYTES)
         padded = content + b" " * (-len(content) % PADDING_BYTES)
-        return nonce + self._cipher.encrypt(nonce, padded, None)
+        return nonce + AESGCM(self._key).encrypt(nonce, padded, None)
 
-    def _decrypt(self, content: bytes) -> Directives:
-        """Return the directives in `content`, or none if it is empty or under a replaced key."""
+    def _decrypt_earlier(self, content: bytes) -> Directives:
+        """Return the directives in `content`, which is empty or under a replaced key."""
+        for key in load_directive_keys(self._config.state_directory):
+            if directives := self._decrypt(content, key):
+                return directives
+        if content and content != self._unreadable_content:
+            self._unreadable_content = content
+            logger.error(
+                "The replicas have erasures and a pin under a replaced key that %s lacks. Repeat "
+                "each `erase` and `pin-version` that ran on another machine or on a lost state.",
+                self._config.state_directory,
+            )
+        return Directives()
+
+    def _decrypt(self, content: bytes, key: bytes) -> Directives | None:
+        """Return the directives in `content`, or None if it is empty or not under `key`."""
         try:
-            plaintext = self._cipher.decrypt(content[:_NONCE_BYTES], content[_NONCE_BYTES:], None)
+            plaintext = AESGCM(key).decrypt(content[:_NONCE_BYTES], content[_NONCE_BYTES:], None)
         except (InvalidTag, ValueError):
-            return Directives()
+            return None
         return msgspec.json.decode(plaintext, type=Directives)

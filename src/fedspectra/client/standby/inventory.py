@@ -13,7 +13,9 @@ from fedspectra.tables.sources.spool import Spool
 Kind = Literal["irreplaceable", "derived", "disposable"]
 
 STATE_ENTRIES: dict[str, Kind] = {
+    "certificate.pem": "irreplaceable",
     "configuration.json": "irreplaceable",
+    "directive-keys": "irreplaceable",
     "directives.json*": "irreplaceable",
     "examples": "irreplaceable",
     "gate": "irreplaceable",
@@ -26,7 +28,6 @@ STATE_ENTRIES: dict[str, Kind] = {
     "pin-*": "derived",
     "arrivals.json": "disposable",
     "clock-steps.json": "disposable",
-    "certificate.pem": "disposable",
     "correction.safetensors": "disposable",
     "erasure-ages.json*": "disposable",
     "feature-profile.npz": "disposable",

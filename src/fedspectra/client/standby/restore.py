@@ -3,13 +3,16 @@
 import os
 import shutil
 import tempfile
+from contextlib import suppress
 from pathlib import Path
 
 from fedspectra.client.config import ClientConfig
 from fedspectra.client.erasures import apply_erasures, lock_erasures
 from fedspectra.client.model_cache import load_model_version
+from fedspectra.client.renewal import install_certificate
 from fedspectra.client.standby import directives
 from fedspectra.client.standby.backup import extract_backup
+from fedspectra.client.standby.directive_keys import load_directive_keys, record_directive_keys
 from fedspectra.client.standby.inventory import (
     ORDERED_TABLES,
     STATE_ENTRIES,
@@ -19,8 +22,9 @@ from fedspectra.client.standby.inventory import (
 from fedspectra.graph.ingest.part_order import merge_part_orders
 from fedspectra.graph.ingest.problems import read_problems
 from fedspectra.graph.order.files import HistoryFiles
+from fedspectra.pki import layout
 from fedspectra.protocol.configuration import CONFIGURATION_FILE
-from fedspectra.protocol.errors import ConfigurationError, StorageError
+from fedspectra.protocol.errors import ConfigurationError, StorageError, VerificationError
 from fedspectra.protocol.kit import read_kit
 from fedspectra.system.files import create_directory, sync_directory
 from fedspectra.system.locks import try_lock_state
@@ -51,6 +55,7 @@ def restore_bank_backup(config: ClientConfig, path: Path, *, replaces_examples: 
             present, saved = take_inventory(directory), take_inventory(staging)
             _check_restore(directory, present, saved, replaces_examples=replaces_examples)
             os.sync()
+            record_directive_keys(directory, load_directive_keys(staging))
             present_pin = directives.load_directives(directory).pin
             saved_directives = directives.load_directives(staging)
             pin = directives.update_directives(directory, lambda _: saved_directives).pin
@@ -72,6 +77,9 @@ def restore_bank_backup(config: ClientConfig, path: Path, *, replaces_examples: 
                 store = ConfigurationStore(config.kit_directory, directory)
                 store.adopt_record(ConfigurationStore(config.kit_directory, staging).signed)
                 store.write_file()
+            if (staging / layout.CERTIFICATE).exists():
+                with suppress(VerificationError):  # It is damaged, or of a replaced key.
+                    install_certificate(config, (staging / layout.CERTIFICATE).read_bytes())
             for each in staging.glob("spool/*/"):
                 create_directory(directory / "spool", 0o700)
                 with lock_spool_directory(directory / "spool" / each.name) as spool:
