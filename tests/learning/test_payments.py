@@ -58,6 +58,25 @@ def test_each_payment_of_a_batch_scores_as_if_it_alone_were_appended(architectur
     assert is_changed[rows > 2].all()  # A hub samples a late or undated payment only by chance.
 
 
+@pytest.mark.xfail(
+    reason="a busy account samples a payment that is not among its 8 latest only by chance",
+    raises=AssertionError,
+    strict=True,
+)
+@pytest.mark.parametrize("is_dated", [False, True])
+def test_amount_changes_the_score_without_timestamps_or_beside_postdated_transfers(is_dated):
+    accounts, transfers = create_frames(0)
+    history = transfers.with_columns(pl.col("src") * 0)
+    postdated = history.head(10).with_columns(timestamp=1.71e9 + 86_400)
+    transfers = pl.concat([transfers, history, postdated])
+    graph = build_graph(accounts, transfers if is_dated else transfers.drop("timestamp"))
+    predictor = PaymentPredictor(Predictor(graph, train_federated([graph], round_count=2), MODEL))
+    nodes, times = graph.account_nodes[[[0, 9], [0, 9]]], np.full(2, 1.71e9 if is_dated else np.nan)
+    payments = Payments(nodes, graph.node_keys[nodes], np.array([10, 1e6], np.float32), times)
+    small, large = predictor.predict_probabilities(payments, np.arange(2), np.zeros(2, np.int64))
+    assert small[1] != large[1]
+
+
 def test_a_partner_table_changes_no_bit_of_a_score_and_is_skipped_without_memory(monkeypatch):
     graph = build_graph(*create_frames(0))
     predictor = Predictor(graph, train_federated([graph], round_count=2), MODEL)

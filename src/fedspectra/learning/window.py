@@ -28,8 +28,11 @@ class Window(NamedTuple):
         return day_count * (DAY_SECONDS if is_unix_time else self.length / _ASSUMED_DAY_COUNT)
 
 
-def estimate_window(graph: Graph) -> Window | None:
-    """Return the window of `graph`, or None unless its transfers have distinct timestamps."""
+def estimate_window(graph: Graph, *, has_exact_end: bool = False) -> Window | None:
+    """Return the window of `graph`, or None unless its transfers have distinct timestamps.
+
+    Without `has_exact_end`, the end can be too early if the rows are not in time order.
+    """
     count = graph.snapshot_row_count
     spread_rows = np.arange(0, count, count // _SAMPLE_SIZE + 1)
     rows = np.append(spread_rows, np.arange(max(count - _SAMPLE_SIZE, 0), count))
@@ -45,4 +48,5 @@ def estimate_window(graph: Graph) -> Window | None:
     low, high = spread_times[[tail_size, -1 - tail_size]]
     margin = (high - low) / 10
     times = times[(times >= low - margin) & (times <= high + margin)]
-    return Window(float(times.min()), float(times.max())) if high > low else None
+    end = graph.storage.find_latest_time(high + margin) if has_exact_end else float(times.max())
+    return Window(float(times.min()), end) if high > low else None

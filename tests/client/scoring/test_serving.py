@@ -9,6 +9,7 @@ from datetime import UTC, datetime
 from functools import partial
 
 import aiohttp
+import numpy as np
 import polars as pl
 import pytest
 from msgspec import structs
@@ -213,6 +214,20 @@ async def test_custom_network_is_served_and_its_error_reported(
     bank.deliver_part("transfers", pl.DataFrame([PAYMENT]))
     expected = pytest.approx(bank.predict_scores()["score"][[5, 9]].to_list(), 1e-5)
     assert all([each["score"] for each in reply["scores"]] == expected for _, reply in replies)
+
+
+@pytest.mark.parametrize("outlier_count", [0, 3])
+async def test_default_timestamp_is_the_latest_in_any_row_order(bank, start_server, outlier_count):
+    times = np.append(np.linspace(1.711e9, 1.7e9, 40_000), [4e9] * outlier_count)
+    part = pl.DataFrame(PAYMENT | {"amount": 10.0, "timestamp": times})
+    bank.deliver_part("transfers", part.sample(fraction=1, shuffle=True, seed=0))
+    async with start_server() as session:
+        await wait_for_reply(session, graph_version=bank.graphs.current.graph.version)
+        (_, actual), (_, expected) = [
+            await send_request(session, "/v1/payments/score", PAYMENT | {"timestamp": each})
+            for each in (None, 1.711e9)
+        ]
+    assert actual["scores"] == expected["scores"]
 
 
 @pytest.mark.parametrize("role", ["src", "dst"])

@@ -114,9 +114,9 @@ class StateFollower:
         epoch = self._epochs.get_epoch(graph, examples, model_version)
         earlier = self.current.scorer if self.current else None
         scorer = AccountScorer(graph, model_version, examples, self._directory, epoch, earlier)
-        state = ServingState(
-            graph, scorer, PaymentPredictor(scorer.predictor), estimate_window(graph)
-        )
+        # The end is a payment's default time. A hub would not sample a payment with an earlier one.
+        window = estimate_window(graph, has_exact_end=True)
+        state = ServingState(graph, scorer, PaymentPredictor(scorer.predictor), window)
         state = replace(state, selection_problem=selection.problem)
         if self.current is None:  # Loads the kernels of the commands.
             rows = np.linspace(0, graph.account_count - 1, _WARM_UP_COUNT, dtype=np.int64)

@@ -11,7 +11,7 @@ from fedspectra.arrays import Float64Array
 from fedspectra.graph.index.account_rows import AccountRows
 from fedspectra.graph.index.adjacency import Adjacency, Segment
 from fedspectra.graph.index.content_sample import get_hash_cache
-from fedspectra.graph.index.newest import compute_max_times
+from fedspectra.graph.index.newest import compute_max_times, find_latest_time
 from fedspectra.graph.index.node_table import MISSING, NodeTable
 from fedspectra.graph.index.row_index import RowIndex
 from fedspectra.graph.memory import estimate_client_bytes
@@ -211,6 +211,11 @@ class LoadedSnapshot:
             )
             segments.append(segment)
         return Adjacency(segments)
+
+    def find_latest_time(self, limit: float) -> float:
+        """Return the latest timestamp up to `limit` of the segments, expired rows too, or -inf."""
+        found = (find_latest_time(each[0], each[1], limit) for each in self._segment_times if each)
+        return max(found, default=-np.inf)
 
     @cached_property
     def _segment_times(self) -> list[tuple[Float64Array, ...]]:
