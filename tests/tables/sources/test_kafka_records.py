@@ -496,6 +496,23 @@ def test_records_of_several_partitions_are_spooled_by_time_across_parts(bank, mo
     assert len([*bank.directory.glob("spool/*/part-*")]) > 1
 
 
+LATER_RECORDS_INHERIT_THE_TIME = pytest.mark.xfail(
+    reason="a record is ordered by the maximum time of its partition so far",
+    raises=AssertionError,
+    strict=True,
+)
+
+
+@pytest.mark.parametrize(
+    "age_seconds", [90, pytest.param(-86_400, marks=LATER_RECORDS_INHERIT_THE_TIME)]
+)
+def test_time_of_an_unrelated_record_reverts_no_label(bank, age_seconds):
+    bank.cluster.send_records("labels", [{"account_id": 2, "label": 1}], 0, age_seconds)
+    bank.cluster.send_records("labels", [{"account_id": 1, "label": 1}], 0, 60)
+    bank.cluster.send_records("labels", [{"account_id": 1, "label": 0}], 1, 30)
+    assert bank.ingest_records([], "labels").labels[0] == 0
+
+
 def test_repeated_value_right_after_the_deleted_records_is_a_new_record(bank):
     bank.ingest_records(create_transfers([1]), age_seconds=90)
     bank.ingest_records(create_transfers([2]), age_seconds=30)
