@@ -93,6 +93,29 @@ async def test_proof_stops_every_replica_until_a_restore(tmp_path, replica_count
         assert (await cluster.run_round(2, *BANKS)).version == 3
 
 
+@pytest.mark.xfail(
+    reason="a halted replica refuses /v1/proofs", raises=pytest.fail.Exception, strict=True
+)
+async def test_restore_refuses_a_floor_below_a_second_proof(tmp_path):
+    async with run_cluster(tmp_path, BANKS) as cluster:
+        await copy_disks(cluster)
+        await start_cluster(cluster)
+        await cluster.run_round(0, *BANKS)
+        await cluster.run_round(1, *BANKS)
+        proofs = {"a": await read_proof(cluster, 1), "b": await read_proof(cluster, 2)}
+        await stop_cluster(cluster)
+        roll_back_disks(cluster, [0])
+        await start_cluster(cluster)
+
+        await cluster.request_replica(0, "a", "POST", "/v1/proofs", proofs["a"])
+        await assert_halt(cluster, 1)
+        await cluster.request_replica(0, "b", "POST", "/v1/proofs", proofs["b"])
+
+        await stop_cluster(cluster)
+        with pytest.raises(ConfigurationError, match="the data has version 2"):
+            await restore_replica(cluster.load_config(0), 1, None)
+
+
 async def test_bank_proves_a_version_that_it_only_downloaded_before_its_restart(tmp_path):
     async def run_bank_until(condition):
         participant = Participant(cluster.get_kit_directory("a"), tmp_path / "state")
