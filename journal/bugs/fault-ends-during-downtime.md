@@ -16,3 +16,4 @@ It recorded three ended faults, and the first slots of two that continued. It fl
 Those two are not diagnosed.
 
 **Tests.** `test_fault_that_ends_during_a_downtime_is_recorded` and `test_fault_that_ends_during_a_downtime_is_recorded_once` in `tests/matching/test_restarts.py`.
+`test_each_fault_that_ends_during_a_downtime_is_recorded` there is an expected failure.

@@ -61,6 +61,24 @@ def test_fault_that_ends_during_a_downtime_is_recorded_once():
     assert restart_banks(consortium, 30).run_steps(36).get_incidents() == incidents
 
 
+@pytest.mark.xfail(
+    reason="only the last fault of a downtime is recorded", raises=AssertionError, strict=True
+)
+def test_each_fault_that_ends_during_a_downtime_is_recorded():
+    def drop_twice(rows):
+        return drop_rows(0.3, 58, 66)(drop_rows(0.3, 9, 17)(rows))
+
+    consortium = Consortium({"banka": drop_twice}, create_payments(6, 200, 86))
+    restart_banks(consortium.run_steps(7), 80).run_steps(86)
+    periods = [
+        [(each - START_TIME) / 300 for each in (incident.started_at, incident.ended_at)]
+        for incident in consortium.get_incidents()["banka"]
+    ]
+    if periods[-1] != pytest.approx([57, 66], abs=2):
+        pytest.fail(f"the incidents cover the steps {periods}, expected the last from 57 to 66")
+    assert periods[:-1] == [pytest.approx([8, 17], abs=2)]
+
+
 def test_fault_in_the_first_append_is_flagged():
     consortium = Consortium({"banka": copy_rows(0.3, 1, 12)}, create_payments(6, 200, 15))
     consortium.run_steps(0).step = 12
