@@ -18,20 +18,10 @@ Eight changes on the tests' `RunningBank`, seed 0. Each was accepted at its firs
 
 Five of the misses have a kind that the accepted incident also had. The other is a wrong mapping during scaled amounts, which was missed under both rules.
 
-**Second fix.** The backlog keeps all scores once the accepted change has ended. That takes 36 healthy slots with enough rows to show the incident's rate, the longest pause that the detector attributes to one fault.
+**What failed.** A second fix kept all scores once the accepted statistics had been healthy for 36 slots. On `RunningBank` it found 9 of 11 faults that returned after 6 hours.
+It was reverted, because an intended change that runs only in some hours has the same scores. A model tested that on real processes: amounts were scaled for 5 hours a day, and accepted while the client was stopped for 32 hours.
+The next day's hours opened and closed an incident in the backlog, where no operator can accept it. Two runs deleted 3,416 of 8,436 and 3,036 of 6,681 examples. Without the second fix, or with the acceptance before the stop, one run each deleted none.
 
-On `RunningBank`, seed 0, with 10 to 100 rows per slot. Each change was accepted at its first flag, while the bank was offline:
+**Not covered.** A later fault of an accepted kind, or within the first hour, or [of silent endpoints after a swap](accepted-swap-reopens-as-drop.md). A bank that learns of the acceptance before it reads its backlog fits its new baseline on those rows.
 
-| Backlog | Cases | Another incident |
-|---|---|---|
-| The change lasts for 22 hours, through a night; also changes of 6% to 25% of the rows | 16 | 0 |
-| It ends after an hour | 11 | 0 |
-| It ends after an hour, and returns after 6 hours | 11 | 9, and by construction none before. Both misses have 10 rows per slot |
-
-**Cost.** An intended change that pauses for 3 hours in the backlog needs a second acceptance. Weighting rules 5 changed, and the promise checker with them.
-
-**Not covered.** Until the change has ended for 3 hours: a later fault of an accepted kind, or within the first hour, or [of silent endpoints after a swap](accepted-swap-reopens-as-drop.md).
-An accepted change that is intermittent, or has such a side effect, gives the same scores, so no rule on the scores can separate them.
-A bank that learns of the acceptance before it reads its backlog fits its new baseline on those rows.
-
-**Test.** `tests/detection/test_acceptance.py`. A fault of the accepted kind after one healthy hour is an expected failure there.
+**Test.** `tests/detection/test_acceptance.py`. A fault of the accepted kind after six healthy hours is an expected failure there: its evidence differs from that of the accepted change.

@@ -6,7 +6,6 @@ from collections.abc import Sequence
 from msgspec.structs import replace
 
 from fedspectra.detection.incidents import SIDE_EFFECT_KINDS
-from fedspectra.detection.parameters import PARAMETERS
 from fedspectra.detection.statistic import Statistic
 from fedspectra.detection.statistics import STATISTICS
 from fedspectra.detection.stream_statistics import SILENT_ACCOUNTS, SILENT_BANKS
@@ -17,8 +16,6 @@ _DELAYED_STATISTICS = (SILENT_ACCOUNTS, SILENT_BANKS)
 """They rise with the number of rows that an endpoint has missed, which can take hours."""
 _ENDPOINT_KINDS = frozenset(("swapped", "phantom"))
 """The kinds of a change that can move rows to other endpoints."""
-_MIN_EXPECTED_DEVIATION = 2.0
-"""A slot in which an incident's rate is fewer standard errors does not show its end."""
 
 
 def find_accepted_version(incidents: Sequence[Incident]) -> int:
@@ -27,13 +24,13 @@ def find_accepted_version(incidents: Sequence[Incident]) -> int:
 
 
 def remove_accepted_scores(
-    source: str, intervals: Sequence[Interval], incidents: Sequence[Incident]
+    intervals: Sequence[Interval], incidents: Sequence[Incident]
 ) -> tuple[Interval, ...]:
-    """Return `intervals` of `source` without the scores of the last accepted incident's change.
+    """Return `intervals` without the scores that would open the last accepted incident again.
 
     The backlog of an offline bank can have a new fault, so the scores of an unrelated kind stay.
     A phantom or a drop can be a side effect, which then shows in the backlog's first hour,
-    unless it is in one of `_DELAYED_STATISTICS`. Once the change has ended, all scores stay.
+    unless it is in one of `_DELAYED_STATISTICS`.
     """
     accepted = next(each for each in reversed(incidents) if each.is_accepted)
     names = accepted.evidence.keys() & STATISTICS.keys()
@@ -53,36 +50,7 @@ def remove_accepted_scores(
         scores = {name: each for name, each in interval.scores.items() if name in kept_names}
         return replace(interval, scores=scores)
 
-    own = [STATISTICS[name] for name in names if STATISTICS[name].source == source]
-    stop = _find_recovery_index(own, intervals, accepted)
-    return (*map(remove_scores, intervals[:stop]), *intervals[stop:])
-
-
-def _find_recovery_index(
-    statistics: Sequence[Statistic], intervals: Sequence[Interval], incident: Incident
-) -> int:
-    """Return the number of `intervals` after which all `statistics` show the end of `incident`.
-
-    That is all `intervals` if they do not, or if `statistics` is empty.
-    """
-    for stop in range(len(intervals) if statistics else 0):
-        if all(_has_recovered(each, intervals[:stop], incident) for each in statistics):
-            return stop
-    return len(intervals)
-
-
-def _has_recovered(statistic: Statistic, intervals: Sequence[Interval], incident: Incident) -> bool:
-    """Return whether the last `intervals` in which `statistic` could show `incident` are healthy
-    for longer than its pause could last. Another statistic may be the one that still shows it."""
-    recent, slot_count = [], 0.0
-    for interval in reversed(intervals):
-        score = interval.scores.get(statistic.name)
-        is_later = (interval.end_time or 0) > (incident.ended_at or 0)
-        if is_later and score and _MIN_EXPECTED_DEVIATION * score.standard_error <= incident.rate:
-            recent.append(interval)
-            if (slot_count := slot_count + interval.weight) >= PARAMETERS.max_return_slot_count:
-                return not any(_is_elevated(each, recent) for each in STATISTICS.values())
-    return False
+    return tuple(map(remove_scores, intervals))
 
 
 def _select_first_hour(

@@ -208,7 +208,7 @@ def _remove_accepted_scores(
     if find_accepted_version(incidents) <= contribution.base_version:
         return contribution
     evidence = {
-        source: replace(each, intervals=remove_accepted_scores(source, each.intervals, incidents))
+        source: replace(each, intervals=remove_accepted_scores(each.intervals, incidents))
         for source, each in contribution.evidence.items()
     }
     return replace(contribution, evidence=evidence)

@@ -58,7 +58,7 @@ class StreamReport(msgspec.Struct, frozen=True, kw_only=True):
         """
         if (version := find_accepted_version(incidents)) <= self.accepted_version:
             return self
-        intervals = remove_accepted_scores(STREAM_SOURCE, self.intervals, incidents)
+        intervals = remove_accepted_scores(self.intervals, incidents)
         return replace(self, intervals=intervals, accepted_version=version)
 
     def add_intervals(self, intervals: Sequence[Interval]) -> "StreamReport":

@@ -8,7 +8,6 @@ from dataclasses import dataclass, field, replace
 from tests.faults.checker.detector.evidence import (
     SUBSTITUTED_SOURCES,
     EvidenceRecord,
-    Incident,
     Round,
     clip_value,
 )
@@ -116,7 +115,7 @@ class Detector:
                 for interval in bank.count_intervals(source, evidence[source]):
                     if entry["base_version"] < bank.accepted_version:
                         interval = _remove_accepted_scores(
-                            interval, source, evidence[source]["intervals"], bank
+                            interval, evidence[source]["intervals"], bank
                         )
                     if source in ROW_SOURCES:
                         bank.scored_version = version
@@ -228,44 +227,24 @@ def _transfer_alarms(bank: Bank, entry: dict) -> None:
                 window.previous_kind, window.is_superseded = kind, False
 
 
-def _is_elevated(name: str, intervals: list[dict]) -> bool:
-    total = sum(i.get("weight", 1) * i.get("scores", {}).get(name, [0])[0] for i in intervals)
-    return total > STATISTICS[name].drift / 2 * sum(each.get("weight", 1) for each in intervals)
-
-
-def _has_recovered(name: str, intervals: list[dict], accepted: Incident) -> bool:
-    usable = [
-        each
-        for each in intervals
-        if each.get("end_time", 0) > (accepted.ended_at or 0)
-        and name in each.get("scores", {})
-        and [*each["scores"][name], 0][1] <= accepted.rate / 2
-    ]
-    suffixes = (usable[-count:] for count in range(1, len(usable) + 1))
-    recent = next((s for s in suffixes if sum(each.get("weight", 1) for each in s) >= 36), None)
-    return recent is not None and not any(_is_elevated(each, recent) for each in STATISTICS)
-
-
-def _remove_accepted_scores(interval: dict, source: str, intervals: list[dict], bank: Bank) -> dict:
-    accepted = [each for each in bank.incidents if each.is_accepted][-1]
-    names = [i for i in accepted.names & STATISTICS.keys() if STATISTICS[i].source == source]
-    prefixes = (intervals[:stop] for stop in range(intervals.index(interval) + 1))
-    if names and any(all(_has_recovered(i, each, accepted) for i in names) for each in prefixes):
-        return interval
-    ended_at = -math.inf if accepted.ended_at is None else accepted.ended_at
+def _remove_accepted_scores(interval: dict, intervals: list[dict], bank: Bank) -> dict:
+    ended_at = [each.ended_at for each in bank.incidents if each.is_accepted][-1]
+    ended_at = -math.inf if ended_at is None else ended_at
     later = [i for i in intervals if "start_time" in i and i.get("end_time", ended_at) > ended_at]
     hour_end = 3600 + max(min((each["start_time"] for each in later), default=ended_at), ended_at)
     first = [each for each in later if each["start_time"] < hour_end]
 
     def is_kept(name: str) -> bool:
-        kind = STATISTICS[name].kind
+        kind, drift = STATISTICS[name].kind, STATISTICS[name].drift
         if kind in {"stale", *bank.accepted_kinds}:
             return False
         has_other_endpoints = not {"swapped", "phantom"}.isdisjoint(bank.accepted_kinds)
         if has_other_endpoints and name in {"silent_accounts", "silent_banks"}:
             return False
+        total = sum(i.get("weight", 1) * i.get("scores", {}).get(name, [0])[0] for i in first)
+        is_elevated = total > drift / 2 * sum(each.get("weight", 1) for each in first)
         is_early = interval.get("start_time", math.inf) < hour_end
-        return kind not in {"phantom", "drop"} or not (is_early or _is_elevated(name, first))
+        return kind not in {"phantom", "drop"} or not (is_early or is_elevated)
 
     scores = interval.get("scores", {}).items()
     return interval | {"scores": {k: v for k, v in scores if k in STATISTICS and is_kept(k)}}
