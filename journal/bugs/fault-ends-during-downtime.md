@@ -15,5 +15,9 @@ It recorded three ended faults, and the first slots of two that continued. It fl
 **Left.** Of several faults in one downtime, only the last is recorded. In the same runs, two healthy banks of seed 214 got an open `unrecorded_rows` at a restart, as they do without this change.
 Those two are not diagnosed.
 
+**Cost.** Rows of the downtime that are still late at the restart look like an ended fault. A model tested that on real processes: all three counterparties of a stopped bank paused for an hour, and then drained their backlogs at a third of their pace.
+The bank got a closed `unmatched_rows` incident for the 8 slots that were outstanding, which deletes their examples. It got none if it kept running, or before this change. In one process, a pause of three of four counterparties opened none.
+There, a backlog of the bank's own that had not begun to drain 50 minutes after the restart, and two hours after its pause, opened one for 2 slots.
+
 **Tests.** `test_fault_that_ends_during_a_downtime_is_recorded` and `test_fault_that_ends_during_a_downtime_is_recorded_once` in `tests/matching/test_restarts.py`.
-`test_each_fault_that_ends_during_a_downtime_is_recorded` there is an expected failure.
+`test_each_fault_that_ends_during_a_downtime_is_recorded` and `test_restart_while_all_peers_drain_a_backlog_flags_nobody` there are expected failures.

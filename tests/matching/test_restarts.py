@@ -140,6 +140,18 @@ def test_restart_beside_late_rows_flags_nobody(own_step, peer_step, restart_step
     assert 50 in consortium.scored_steps["banka"]
 
 
+@pytest.mark.xfail(
+    reason="no peer had the counterparts that would show its backlog",
+    raises=AssertionError,
+    strict=True,
+)
+def test_restart_while_all_peers_drain_a_backlog_flags_nobody():
+    step = pl.when(STEP.is_between(10, 21)).then(22 + 3 * (STEP - 10)).otherwise(STEP)
+    changes = dict.fromkeys(BANK_IDS[1:], lambda rows: rows.with_columns(step=step))
+    consortium = Consortium(changes, create_payments(5, 150, 56)).run_steps(7)
+    assert not restart_banks(consortium, 36).run_steps(40).get_incidents()
+
+
 def test_restart_while_closed_does_not_hide_the_lag_of_the_peers():
     is_closed = pl.any_horizontal(pl.col("src_bank", "dst_bank") == "banka")
     payments = create_payments(5, 150, 50).filter(~(is_closed & STEP.is_between(10, 29)))
