@@ -9,7 +9,7 @@ Found by a model that tested the clients and connectors, on real processes.
 **Fix.** A message waits until every unfinished partition has reached its time. While a part's worth of messages waits, only the partitions that are behind are fetched.
 An update ends at the offsets that it began with.
 
-**Not covered.** Parts that release 0.4 has spooled keep their order until the spool is deleted. A record that arrives after an update still follows that update's records. [A time in the future](future-kafka-time-reverts-records.md) delays the rest of its partition.
+**Not covered.** Parts that release 0.4 has spooled keep their order until the spool is deleted. A record that arrives after an update still follows that update's records. [A time that is too late](future-kafka-time-reverts-records.md) can delay the rest of its partition.
 
 **Cost.** Up to 200,000 more messages in memory, and 10,000 for each partition. Fetching 600,000 records from 4 partitions of the mock cluster took 1.3 to 1.7 s, against 1.1 to 1.5 s (three runs each, a busy machine).
 With many partitions, prefetched messages are dropped and fetched again. A client's first read of 1.5M records took 12 s from 12 partitions, as before, and 42 s against 17 s from 200 partitions with a 10 ms round trip.

@@ -150,6 +150,15 @@ def test_erasure_that_reaches_no_broker_covers_the_spooled_offsets(topic, is_mir
     assert topic.read_amounts() == [2, 3]
 
 
+def test_time_in_the_future_does_not_move_a_record_across_an_erasure(topic):
+    topic.send_payments((3, 1), age_seconds=-86_400)
+    topic.send_payments((3, 2), (2, 3), age_seconds=60)
+    topic.record_erasure(3)
+    topic.send_payments((3, 4), age_seconds=-86_400)
+    topic.send_payments((2, 5), age_seconds=30)
+    assert topic.read_amounts() == [3, 4, 5]
+
+
 def test_erasure_during_an_outage_covers_the_backlog_of_the_producers(topic):
     topic.send_payments((2, 1), age_seconds=60)
     assert topic.read_amounts() == [1]

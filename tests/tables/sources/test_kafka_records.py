@@ -484,33 +484,61 @@ def test_older_record_right_after_the_deleted_ones_continues_the_log(bank):
     assert len(bank.store.read_problems()) == 1
 
 
-def test_records_of_several_partitions_are_spooled_by_time_across_parts(bank, monkeypatch):
+@pytest.mark.parametrize("future_count", [0, 1, 12])
+def test_records_of_several_partitions_are_spooled_by_time_across_parts(
+    bank, monkeypatch, future_count
+):
     for name in ("kafka._PART_RECORD_COUNT", "kafka_log._POLL_RECORD_COUNT"):
         monkeypatch.setattr(f"fedspectra.tables.sources.{name}", 10)
     now, amounts = time.time(), range(180)
     for start in amounts[::15]:
         records = create_transfers(amounts[start : start + 15])
-        bank.cluster.send_records("transfers", records, start // 15 % 3, 200 - start, now)
+        count, partition = future_count * (start == 15), start // 15 % 3
+        if count:
+            bank.cluster.send_records("transfers", records[:count], partition, -86_400, now)
+        bank.cluster.send_records("transfers", records[count:], partition, 200 - start, now)
     bank.ingest_records([])
     assert bank.read_amounts() == [*amounts]
     assert len([*bank.directory.glob("spool/*/part-*")]) > 1
 
 
 LATER_RECORDS_INHERIT_THE_TIME = pytest.mark.xfail(
-    reason="a record is ordered by the maximum time of its partition so far",
+    reason="a timestamp that is too late but has passed looks like a valid one before late records",
     raises=AssertionError,
     strict=True,
 )
 
 
 @pytest.mark.parametrize(
-    "age_seconds", [90, pytest.param(-86_400, marks=LATER_RECORDS_INHERIT_THE_TIME)]
+    "age_seconds", [90, -86_400, 10**9, pytest.param(10, marks=LATER_RECORDS_INHERIT_THE_TIME)]
 )
 def test_time_of_an_unrelated_record_reverts_no_label(bank, age_seconds):
-    bank.cluster.send_records("labels", [{"account_id": 2, "label": 1}], 0, age_seconds)
-    bank.cluster.send_records("labels", [{"account_id": 1, "label": 1}], 0, 60)
-    bank.cluster.send_records("labels", [{"account_id": 1, "label": 0}], 1, 30)
+    now = time.time()
+    bank.cluster.send_records("labels", [{"account_id": 2, "label": 1}], 0, age_seconds, now)
+    bank.cluster.send_records("labels", [{"account_id": 1, "label": 1}], 0, 60, now)
+    bank.cluster.send_records("labels", [{"account_id": 1, "label": 0}], 1, 30, now)
     assert bank.ingest_records([], "labels").labels[0] == 0
+
+
+@pytest.mark.parametrize("age_seconds", [30, -86_400])
+def test_time_far_in_the_past_reverts_no_label(bank, age_seconds):
+    bank.cluster.send_records("labels", [{"account_id": 1, "label": 1}], 1, 600)
+    bank.cluster.send_records("labels", [{"account_id": 2, "label": 1}], 0, 900)
+    bank.cluster.send_records("labels", [{"account_id": 1, "label": 0}], 0, age_seconds)
+    bank.cluster.send_records("labels", [{"account_id": 3, "label": 1}], 0, 10**9)
+    assert bank.ingest_records([], "labels").labels[0] == 0
+
+
+def test_time_in_the_future_does_not_block_the_expiry(bank):
+    def send_transfer(amount, age_days):
+        bank.cluster.send_records("transfers", create_transfers([amount]), 0, 86_400 * age_days)
+
+    bank.set_options(transfers=bank.create_url("transfers", "&window_seconds=86400"))
+    send_transfer(1, -100)
+    send_transfer(2, 30)
+    assert bank.read_amounts() == [1, 2]
+    send_transfer(3, 0)
+    assert bank.read_amounts() == [3]
 
 
 def test_repeated_value_right_after_the_deleted_records_is_a_new_record(bank):

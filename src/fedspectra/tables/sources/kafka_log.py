@@ -50,12 +50,13 @@ class TopicLog:
         Partitions that are ahead are not fetched while too many messages wait for the others.
         """
         consumer, deadline = self._consumer, time.monotonic() + self._timeout
-        buffers = {index: PartitionBuffer(*each) for index, each in ranges.items()}
+        now_ms = 1000 * time.time()
+        buffers = {index: PartitionBuffer(*each, now_ms) for index, each in ranges.items()}
         assigned, batch = set[int](), list[Any]()
         consumer.unassign()
         while unfinished := {index for index, each in buffers.items() if not each.is_finished}:
             is_full = sum(map(len, buffers.values())) > max(record_count, _POLL_RECORD_COUNT)
-            needed = {index for index in unfinished if not buffers[index]}
+            needed = {i for i in unfinished if not buffers[i] or buffers[i].needs_lookahead}
             needed |= set() if is_full else unfinished & assigned
             if removed := assigned - needed:
                 consumer.incremental_unassign([TopicPartition(self._topic, i) for i in removed])

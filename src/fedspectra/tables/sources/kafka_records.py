@@ -6,6 +6,7 @@ from typing import Any, NamedTuple
 import polars as pl
 import xxhash
 
+from fedspectra.tables.erasures import MAX_CLOCK_SKEW
 from fedspectra.tables.json_records import Record, create_frame, decode_record
 from fedspectra.tables.sources.spool import POSITION_COLUMNS, PartOffsets
 
@@ -34,9 +35,12 @@ def decode_messages(messages: Sequence[Any], max_time: int) -> DecodedMessages:
             "is_object": [*map(bool, records)],
         }
     ).with_row_index()
-    # Sorting by this time keeps the order within each partition.
-    times = pl.col("written_time").clip(upper_bound=max_time).cum_max().over("partition")
-    positions = positions.with_columns(time=times)
+    # The times of `kafka_merge`. Sorting by them keeps the order within each partition.
+    written = pl.col("written_time")
+    valid = pl.when(written <= max_time + 1000 * MAX_CLOCK_SKEW).then(written)
+    next_valid = pl.when(written == valid.cum_max()).then(written).backward_fill()
+    times = pl.min_horizontal(written, next_valid).clip(upper_bound=max_time).cum_max()
+    positions = positions.with_columns(time=times.over("partition"))
     accepted = positions.filter("is_object").sort("time", "partition", "offset")
     hidden = zip(POSITION_COLUMNS, accepted["partition", "offset", "time", "digest"], strict=True)
     rows = create_frame([records[index] for index in accepted["index"]])
