@@ -266,6 +266,31 @@ def test_descending_ids_hide_no_row(first_reversed_day, fields):
     assert repair.graph.overlay is None
 
 
+BACKFILL_LIKE_PHANTOMS = pytest.mark.xfail(
+    reason="a backfill and phantoms both have ids out of order", raises=AssertionError, strict=True
+)
+
+
+@pytest.mark.parametrize(
+    ("kind", "is_open", "sort_key"),
+    [
+        ("drop", False, "src"),
+        ("drop", False, "transfer_id"),
+        ("duplicate", False, "src"),
+        pytest.param("phantom", False, "src", marks=BACKFILL_LIKE_PHANTOMS),
+        pytest.param("drop", True, "src", marks=BACKFILL_LIKE_PHANTOMS),
+    ],
+)
+def test_backfill_of_one_off_payments_is_not_hidden(kind, is_open, sort_key):
+    is_late = pl.col("timestamp").is_between(ONSET, 43 * DAY) & (pl.col("transfer_id") % 2 == 0)
+    is_late &= pl.len().over("src", "dst") == 1
+    rows = export_days(0, 43 if is_open else 60)
+    snapshot = append_rows(create_graph(rows.remove(is_late)), rows.filter(is_late).sort(sort_key))
+    fields = {} if is_open else {"closed_version": 2, "ended_at": int(43 * DAY)}
+
+    assert not repair_since_onset(snapshot, kind, **fields).changes
+
+
 @pytest.mark.xfail(
     reason="only its position showed when a row with an old timestamp was delivered",
     raises=AssertionError,

@@ -61,7 +61,7 @@ def repair_stream(
     baseline = (sampled[is_correct], classes[is_correct]) if has_baseline else None
 
     selections, open_filter = [], None
-    for incident, rows in zip(incidents, incident_rows, strict=True):
+    for incident, delivered, rows in zip(incidents, ranges, incident_rows, strict=True):
         if not len(rows):
             continue
         sample = sample_rows(rows), classifier.classify_rows(snapshot, sample_rows(rows))
@@ -69,7 +69,12 @@ def repair_stream(
         open_filter = row_filter if incident.is_open else None
         if not isinstance(rows, range):
             row_classes = classifier.classify_range(snapshot, rows)
-            selections.append(row_filter.select_rows(snapshot, rows, row_classes))
+            selected = row_filter.select_rows(snapshot, rows, row_classes)
+            if incident.kind != "phantom" and not row_filter.block_period:
+                # Displaced rows can be a backfill, whose ids are out of order as phantoms' are.
+                for reason in ("phantom", "unlikely_pair"):
+                    selected[reason] = selected[reason][find_members(selected[reason], delivered)]
+            selections.append(selected)
             continue
         stop = rows.stop
         if current.row_filter:  # Without one, as after a restart, it has not judged every append.
