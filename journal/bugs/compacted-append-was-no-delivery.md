@@ -6,8 +6,8 @@ Found by a model that tested the clients and connectors, on real processes. A re
 
 **Cause.** A compaction's file always took the previous delivery time, also if it had rows that no listing had shown.
 
-**Fix.** If only compactions are new and the table's rows differ from the stored ones, those files are dated just before their write.
-An erasure therefore still doubts their time, and takes no old row for a new customer's.
+**Fix.** If only compactions are new and the table's rows differ from the stored ones, those files are dated by their write.
+An erasure [ignores that time](compaction-undid-an-erasure.md).
 
 **Cost.** A deletion and a compaction between two listings count as a delivery too, as in 0.4. A row count cannot tell them from an append to a rolling window.
 

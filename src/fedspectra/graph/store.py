@@ -458,6 +458,7 @@ class GraphStore:
             snapshot, options=msgspec.json.decode(record.source.options, type=TableOptions)
         )
         graph.delivery_times = {part.key: part.delivered_at for part in record.source.transfers}
+        graph.compacted_names = {part.key for part in record.source.transfers if part.is_compaction}
         graph.has_loose_ids = graph.options.id_matching == "loose"
         if earlier := self._find_predecessor(graph.snapshot, lambda each: each.overlay is None):
             graph.inherit_indexes(earlier)

@@ -82,6 +82,8 @@ class Graph:
         """Whether the snapshot was read under `id_matching = "loose"`. An overlay resets it."""
         self.delivery_times: dict[str, float] = {}
         """By name, the Unix time at which each of `transfer_parts` was delivered, if stored."""
+        self.compacted_names: set[str] = set()
+        """The `transfer_parts` that a compaction wrote, whose rows can precede their delivery."""
         self.options = options or TableOptions()
         """Those under which the snapshot was read."""
         self.node_count = len(self.node_keys)

@@ -295,6 +295,40 @@ def test_append_that_is_compacted_before_its_listing_is_a_delivery(tmp_path, has
     assert _get_delivery_time(graph, 0) == 0
 
 
+@pytest.mark.parametrize("earlier_ingests", ["none", "before_append", "after_append"])
+@pytest.mark.parametrize("is_remote", [False, True])
+def test_compaction_makes_no_erased_account_a_new_customer(
+    bank, tmp_path, is_remote, earlier_ingests
+):
+    location = f"s3://{bank.prefix}/transfers" if is_remote else tmp_path / "delta"
+    options = {"allow_http": "true"} if is_remote else None
+    pl.DataFrame({"account_id": [1, 2]}).write_parquet(accounts := tmp_path / "ids.parquet")
+    source = BankSource(accounts=accounts, transfers=parse_url(location) if is_remote else location)
+    store = GraphStore(tmp_path / "compacted")
+    for moment in ("before_append", "after_append"):
+        rows = pl.DataFrame({"src": [1, 2], "dst": 1})
+        write_deltalake(location, rows, mode="append", storage_options=options)
+        if moment == earlier_ingests:
+            assert _get_delivery_time(store.ingest(source), 0) > 0
+    DeltaTable(location, storage_options=options).optimize.compact()
+
+    assert _get_delivery_time(store.ingest(source), 0) == 0
+
+
+@pytest.mark.xfail(reason="a rewritten file is a delivery", raises=AssertionError, strict=True)
+def test_deletion_of_other_rows_makes_no_erased_account_a_new_customer(tmp_path):
+    path, store = tmp_path / "transfers", GraphStore(tmp_path / "graphs")
+    pl.DataFrame({"account_id": [1, 2]}).write_parquet(tmp_path / "accounts.parquet")
+    source = BankSource(accounts=tmp_path / "accounts.parquet", transfers=path)
+    write_deltalake(path, pl.DataFrame({"src": [1] * 20 + [2], "dst": 3}))
+    store.ingest(source)
+    erased_at = store.find_delivery_time()
+    time.sleep(0.05)  # Modification times have a coarse resolution.
+    DeltaTable(path).delete("src = 2")
+
+    assert _get_delivery_time(store.ingest(source), 0) <= erased_at
+
+
 def create_corrected_labels(bank, create_iceberg_table):
     """Return an Iceberg table that has cleared account 1, and whose appends `bank` has ingested."""
     bank.write_object("transfers/1.csv", "src,dst\n1,2\n")

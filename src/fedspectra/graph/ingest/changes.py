@@ -26,6 +26,8 @@ class IngestedPart(msgspec.Struct, frozen=True, gc=False):
     """The Unix time of the revision's write by its source, or of its first read if earlier."""
     is_refused: bool = False
     """Only an earlier reader has accepted this revision, so it does not count as read."""
+    is_compaction: bool = False
+    """Whether it has copies of rows that can precede `delivered_at`."""
 
     def is_same_file(self, part: Part) -> bool:
         """Return whether `part` is unchanged, and so are the columns that its table adds to it."""

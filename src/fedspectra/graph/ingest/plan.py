@@ -1,6 +1,5 @@
 """Decides which files an ingest reads, given the problems that reading has found so far."""
 
-import math
 import time
 from collections.abc import Callable, Mapping
 from functools import partial
@@ -103,13 +102,10 @@ class IngestPlan:
         return {part.is_compaction for part in new_parts} == {True}
 
     def date_compactions(self, ingested: IngestedSource) -> IngestedSource:
-        """Return `ingested` with the new compactions of transfers as deliveries of unread rows.
-
-        Their rows precede the file's write, so an erasure still takes them for possibly old ones.
-        """
+        """Return `ingested` with the new compactions of transfers as deliveries of unread rows."""
         new_keys = {p.key for p in ingested.transfers} - {p.key for p in self.stored.transfers}
         times = {
-            part.key: min(time.time(), math.nextafter(part.read_write_time(), 0))
+            part.key: min(time.time(), part.read_write_time())
             for part in self.parts["transfers"]
             if part.is_compaction and part.key in new_keys
         }

@@ -77,6 +77,8 @@ class TableReader:
         self._delivery_times = {
             (old.key, old.revision): old.delivered_at for old in plan.stored.get_parts(name)
         }
+        # A table's log forgets which commits were compactions.
+        self._compacted_keys = {old.key for old in plan.stored.get_parts(name) if old.is_compaction}
         self._added: list[IngestedPart] = []
         self._is_builder_valid = True
 
@@ -274,6 +276,13 @@ class TableReader:
             delivered_at = max(self._delivery_times.values(), default=None)
         if delivered_at is None:
             delivered_at = min(time.time(), part.read_write_time())
-        self._added.append(
-            IngestedPart(name, part.size, part.revision, row_count, dict(formats), delivered_at)
+        added = IngestedPart(
+            name,
+            part.size,
+            part.revision,
+            row_count,
+            dict(formats),
+            delivered_at,
+            is_compaction=part.is_compaction or name in self._compacted_keys,
         )
+        self._added.append(added)

@@ -34,8 +34,10 @@ def _get_delivery_time(graph: Graph, index: int) -> float:
     """Return when the part at `index` was delivered, or 0 if that is doubtful.
 
     A time in the future is. So is that of a part that has been rewritten since, because a spool can
-    get old rows after an erasure, and before the client has learned of that.
+    get old rows after an erasure, and before the client has learned of that. A compaction
+    has rows of any age.
     """
-    name = graph.transfer_parts[index].name
+    if (name := graph.transfer_parts[index].name) in graph.compacted_names:
+        return 0.0
     delivered_at = graph.delivery_times.get(name, 0.0)
     return delivered_at if stat_part(name).read_write_time() <= delivered_at <= time.time() else 0.0
