@@ -226,6 +226,19 @@ def test_loss_and_volume_are_each_a_reason_unless_the_loss_is_much_lower(
     assert expected in objection if expected else objection is None
 
 
+@pytest.mark.xfail(
+    reason="the margin of the loss test grows with the candidate's own errors",
+    raises=AssertionError,
+    strict=True,
+)
+def test_diverged_version_is_held_if_its_loss_is_in_few_examples():
+    reference = Assessment(np.float32(np.arange(3000) < 32), np.full(186, 0.05))
+    losses = reference.losses + 800 * (np.arange(186) < 5)
+    diverged = Assessment(np.float32(np.arange(3000) >= 3000 - 135), losses)
+
+    assert judge_candidate(diverged, reference, reference, is_suspect=True).objection
+
+
 def test_suspect_version_raises_the_reference_and_has_no_excuse():
     def create_assessment(alert_count, loss):
         return Assessment(np.float32(np.arange(5000) < alert_count), np.full(500, loss))
