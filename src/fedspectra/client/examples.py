@@ -169,7 +169,8 @@ def _record_faulty_snapshots(
         return examples
     if entry := model_version.entry:
         periods, own_ids = {}, {origin.snapshot_id, origin.previous_snapshot_id} - {None}
-        has_same_numbers = is_continued or entry.snapshot_id in own_ids
+        # With a standby, only `graph_version` is an id of this client's graph store.
+        has_same_numbers = is_continued or bool({entry.snapshot_id, entry.graph_version} & own_ids)
         for incident in _list_incidents(model_version):
             times = [*origin.faulty_periods.get(incident.opened_version, ())]
             if incident.is_open and incident.started_at is None and (times or has_same_numbers):

@@ -57,11 +57,12 @@ def test_close_deletes_only_the_examples_since_the_restore(tmp_path, keeps_graph
 
 
 @pytest.mark.parametrize(
-    "is_latest_report",
+    "id_field",
     [
-        True,
+        "snapshot_id",
+        "graph_version",  # A bank with a standby reports another `snapshot_id`.
         pytest.param(
-            False,
+            None,
             marks=pytest.mark.xfail(
                 reason="restore-deleted-healthy-examples: the entry has no id of the backup",
                 raises=AssertionError,
@@ -70,7 +71,7 @@ def test_close_deletes_only_the_examples_since_the_restore(tmp_path, keeps_graph
         ),
     ],
 )
-def test_close_deletes_the_last_snapshot_of_a_lost_graph_store(tmp_path, is_latest_report):
+def test_close_deletes_the_last_snapshot_of_a_lost_graph_store(tmp_path, id_field):
     bank = Bank(tmp_path)
     healthy = list_examples(ingest_labels(bank, 10).derived.examples)
     bank.add_days(28)
@@ -78,7 +79,7 @@ def test_close_deletes_the_last_snapshot_of_a_lost_graph_store(tmp_path, is_late
     faulty_time = flagged.derived.examples.origin.recorded_at
     assert faulty_time in list_examples(flagged.derived.examples)["source_time"]
     delete_graph_store(bank)
-    entry_fields = {"snapshot_id": flagged.graph.snapshot_id} if is_latest_report else {}
+    entry_fields = {id_field: flagged.graph.snapshot_id} if id_field else {}
     ingest_labels(bank, 20, INCIDENT, **entry_fields)
 
     closed = replace(INCIDENT, closed_version=2)

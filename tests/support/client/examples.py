@@ -30,6 +30,7 @@ def create_version(*incidents):
     entry = SimpleNamespace(
         incidents=incidents, cursors={}, diagnosis=None, flagged=False, snapshot=2, snapshot_id=""
     )
+    entry.graph_version = ""
     return ModelVersion(
         1, policy, create_initial_parameters(MODEL, 0), entry if incidents else None
     )
