@@ -156,6 +156,18 @@ class GraphStore:
         """Return the parts that the latest ingest set aside, its held tables and its conflicts."""
         return read_problems(self._problems_path)
 
+    def has_held_rows(self) -> bool:
+        """Return whether the latest ingest held a table, or the stored rows of a set-aside part."""
+        with self._lock_file("delete.lock", fcntl.LOCK_SH):
+            record = self._read_latest_record()
+        source = record.source if record else IngestedSource()
+        for problem in self.read_problems():
+            keys = (part.key for part in source.get_parts(problem.table) if part.row_count)
+            # Each key is absolute, but `path` can be relative.
+            if (path := problem.path) is None or (path and any(k.endswith(path) for k in keys)):
+                return True
+        return False
+
     def confirm_shrinkage(self) -> list[InputProblem]:
         """Return the shrunken tables' problems, and have the next ingest accept those sizes."""
         problems = [problem for problem in self.read_problems() if problem.cause == "shrunken"]

@@ -2,6 +2,7 @@ import os
 import shutil
 import zipfile
 
+import polars as pl
 import pytest
 from msgspec.structs import replace
 
@@ -135,6 +136,18 @@ def test_repair_keeps_the_graph_store(machine, backup_path):
     min(machine.state.glob("examples/[0-9a-f]*")).unlink()
     machine.run_command("restore-bank", backup_path)
     assert paths == {*machine.state.glob("graphs/snapshots/*")} != set()
+
+
+@pytest.mark.parametrize("has_stored_rows", [False, True])
+def test_replace_keeps_the_stored_rows_of_a_set_aside_part(machine, backup_path, has_stored_rows):
+    expected = ingest_week(machine).current.graph.labels.tolist()
+    directory = machine.bank.directory / "labels"
+    path = max(directory.iterdir()) if has_stored_rows else directory / "new.parquet"
+    pl.DataFrame({"other": [1]}).write_parquet(path)
+    assert machine.ingest().store.read_problems()[0].path.endswith(path.name)
+    machine.run_command("restore-bank", backup_path, "--replace")
+    assert (machine.state / "graphs").exists() == has_stored_rows
+    assert machine.ingest().current.graph.labels.tolist() == expected
 
 
 def test_backup_of_release_0_4_is_kept(machine):

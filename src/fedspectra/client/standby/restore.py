@@ -20,8 +20,8 @@ from fedspectra.client.standby.inventory import (
     take_inventory,
 )
 from fedspectra.graph.ingest.part_order import merge_part_orders
-from fedspectra.graph.ingest.problems import read_problems
 from fedspectra.graph.order.files import HistoryFiles
+from fedspectra.graph.store import GraphStore
 from fedspectra.pki import layout
 from fedspectra.protocol.configuration import CONFIGURATION_FILE
 from fedspectra.protocol.errors import ConfigurationError, StorageError, VerificationError
@@ -129,8 +129,12 @@ def _must_keep_graph(directory: Path, present: Inventory, staging: Path, is_repl
         name.startswith("spool/") and not (staging / name).exists()
         for name in present.damaged_names
     )
-    problems = read_problems(directory / "graphs" / "problems.json")
-    return not is_replaced or has_lost_part or any(each.path is None for each in problems)
+    if not is_replaced or has_lost_part:
+        return True
+    try:
+        return GraphStore(directory / "graphs").has_held_rows()
+    except StorageError:  # The client would rebuild it too.
+        return False
 
 
 def _restore_examples(
