@@ -14,6 +14,7 @@ from fedspectra.signature.feed.schedule import FeedSchedule
 from fedspectra.tables import BankSource
 from tests.support.counted_rows import ACCOUNTS, create_rows
 from tests.support.matching import BANK_IDS, create_payments, select_faulty
+from tests.support.reconciliation import Network, Rounds
 from tests.support.weighting.rounds import create_policy
 
 STEP_COUNT = 36
@@ -60,6 +61,22 @@ def test_drop_that_has_ended_within_the_allowed_lateness_is_flagged_after_it(run
 def test_short_strong_drop_has_its_end_and_rate(runs, field_name, expected, tolerance):
     (incident,) = runs[1].incidents.values()
     assert getattr(incident, field_name) == pytest.approx(expected, abs=tolerance)
+
+
+UNSTORED_QUEUE = pytest.mark.xfail(
+    reason="the queue of alarms is not stored", raises=AssertionError, strict=True
+)
+
+
+@pytest.mark.parametrize("has_restarted", [False, pytest.param(True, marks=UNSTORED_QUEUE)])
+def test_drop_is_flagged_after_a_restart_within_the_allowed_lateness(has_restarted):
+    network = Network((1,) * 4, 40, 0.0, 300)
+    network.late_slot_count = 24
+    network.scale_rows(1, 0.9, 5, 9)
+    rounds = Rounds(network).run_steps(range(26))
+    if has_restarted:
+        rounds.restart_banks(["b01"], keeps_memory=True)
+    assert [*rounds.run_steps(range(26, 40)).incidents] == ["b01"]
 
 
 @pytest.mark.parametrize(("allowed_lateness", "expected"), [(None, 0), (900, 900)])
