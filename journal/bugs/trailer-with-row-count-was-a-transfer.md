@@ -8,6 +8,10 @@ Found by a model that tested the clients and connectors, with `inspect`.
 
 **Fix.** In a last row that has the number of the preceding rows and no time, any id without a digit is a caption. The row is refused like other totals, and `literal_ids` admits it.
 
-**Not covered.** A file without a time column still needs a known word.
+**Regression.** A model that tested the fix saw `inspect` refuse valid files, such as one without any times whose 101st row is `alice,bob,100,`.
+The row must now be the only one of its batch without a time, and no other row there may have the caption.
 
-**Test.** `test_trailer_with_the_row_count_is_refused_under_any_caption` in `tests/tables/test_lookalike_values.py`.
+**Not covered.** A file without a time column, or with other empty times, still needs a known word.
+A transfer that meets all of these conditions is refused.
+
+**Test.** `test_trailer_with_the_row_count_is_refused_under_any_caption` and `test_last_transfer_with_the_row_count_is_read_*` in `tests/tables/test_lookalike_values.py`.

@@ -104,6 +104,24 @@ def test_last_transfer_that_resembles_a_row_count_is_read(tmp_path, row):
     assert len(read_parts(tmp_path, f"{TRANSFERS}{row}\n")) == 3
 
 
+@pytest.mark.parametrize(
+    "rows",
+    [
+        "alice,bob,7,\nbob,carol,5,\ncarol,alice,2,\n",
+        "11,12,7,\n11,13,5,6\nVAULT,12,2,\n",
+        "11,12,7,\n11,13,5,\nVAULT,2,9.5,\n",
+    ],
+)
+def test_last_transfer_with_the_row_count_is_read_if_other_rows_lack_a_time_too(tmp_path, rows):
+    assert len(read_parts(tmp_path, f"src,dst,amount,timestamp\n{rows}")) == 3
+
+
+@pytest.mark.parametrize("row", ["alice,bob,2,", "11,bob,2,"])
+def test_last_transfer_with_the_row_count_is_read_if_its_ids_have_other_rows(tmp_path, row):
+    rows = f"src,dst,amount,timestamp\nalice,11,7,5\nbob,11,5,6\n{row}\n"
+    assert len(read_parts(tmp_path, rows)) == 3
+
+
 @pytest.mark.parametrize("row", ["11,TOTAL,9.5,6", "Summa,12,9.5,6"])
 def test_last_transfer_of_an_account_named_like_a_total_is_read(tmp_path, row):
     assert len(read_parts(tmp_path, f"{TRANSFERS}{row}\n")) == 3

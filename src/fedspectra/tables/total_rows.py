@@ -35,8 +35,8 @@ def reject_trailer_row(batch: pl.DataFrame, roles: Mapping[str, str], context: F
 
     `roles` maps roles to the columns of `batch`. A transfer has a value for each role, of which
     none is the number of the preceding rows or the sum of their amounts. Without a time
-    column, only a payee can have such a name. In a row with that number and without a time, any id
-    without a digit is a caption.
+    column, only a payee can have such a name. If the row has that number and is the only one
+    without a time, any id without a digit that no other row has is a caption.
     """
     if context.separator is None:
         return
@@ -49,9 +49,12 @@ def reject_trailer_row(batch: pl.DataFrame, roles: Mapping[str, str], context: F
     has_count = str(context.row_offset + len(batch) - 1) in (
         (texts.get(role) or "").lstrip("0") for role in ("src", "dst", "amount")
     )
-    if has_count and lacks_time:
+    if has_count and lacks_time and clean_text(batch[roles["timestamp"]]).null_count() == 1:
+        earlier = [clean_text(batch[roles[role]].head(-1)) for role in cells]
         captions += [
-            role for role, text in texts.items() if text and not any(map(str.isdigit, text))
+            role
+            for role, text in texts.items()
+            if text and not (any(map(str.isdigit, text)) or any(text in each for each in earlier))
         ]
     if not captions:
         return
