@@ -20,3 +20,4 @@ a pending proposal would also let rounds commit on a diverged model.
 If exactly one of three or more banks can train, the documented halt for a single bank with labels applies.
 
 **Test.** `test_feature_is_removed_again_after_a_restore_although_no_bank_has_its_column` in `tests/client/test_model_change.py`.
+There, `test_commits_resume_after_a_restore_from_before_a_removed_feature` is an expected failure for each open case.

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import dataclasses
 
 import numpy as np
 import polars as pl
@@ -205,23 +206,64 @@ async def test_bank_with_vanished_accounts_applies_new_features_once_they_return
     await consortium.wait_for_manifest(lambda manifest: count_trained(manifest) == 3)
 
 
-async def test_feature_is_removed_again_after_a_restore_although_no_bank_has_its_column(consortium):
+async def restore_removed_feature(consortium, bank_ids):
+    """Return the model without a feature that the restored one has and `bank_ids` have dropped."""
     cluster, (removed_name, *names) = consortium.cluster, MODEL.feature_names
-    model = replace(MODEL, feature_names=tuple(names))
+    model, clients = replace(MODEL, feature_names=tuple(names)), consortium.clients
     await back_up(cluster)
     await consortium.operator.set_policy(replace(POLICY, model=model))
     await consortium.wait_for_manifest(lambda each: each.policy.model == model)
-    for name, client in consortium.clients.items():
-        await wait_until(lambda c=client: c.graphs.current.graph.feature_names == tuple(names))
+    for name in bank_ids:
+        await wait_until(lambda c=clients[name]: c.graphs.current.graph.feature_names == (*names,))
         path = cluster.directory / f"{name}-accounts.parquet"
         pl.read_parquet(path).drop(removed_name).write_parquet(path.with_suffix(".tmp"))
         path.with_suffix(".tmp").replace(path)
     await stop_cluster(cluster, 0)
     await restore_cluster(cluster, 10_000, "backup")
-    await wait_until(lambda: all(i.health.model_problem for i in consortium.clients.values()))
+    await wait_until(lambda: all(clients[name].health.model_problem for name in bank_ids))
+    return model
+
+
+async def test_feature_is_removed_again_after_a_restore_although_no_bank_has_its_column(consortium):
+    model = await restore_removed_feature(consortium, BANKS)
 
     await consortium.operator.set_policy(replace(POLICY, model=model))
 
-    # The deferral of the failed updates can take much of the timeout of `wait_for_manifest`.
-    await wait_until(lambda: cluster.replicas[0].chain.latest.policy.model == model)
-    await consortium.wait_for_manifest(lambda each: count_trained(each) == 3)
+    await consortium.wait_for_manifest(
+        lambda each: each.policy.model == model and count_trained(each) == 3
+    )
+
+
+@pytest.mark.xfail(
+    reason="journal/bugs/restore-before-removed-feature-halts.md",
+    raises=pytest.fail.Exception,
+    strict=True,
+)
+@pytest.mark.parametrize("case", ["no_proposal", "one_bank_trains", "clients_of_0.4"])
+async def test_commits_resume_after_a_restore_from_before_a_removed_feature(
+    consortium, monkeypatch, case
+):
+    produce_update = Client.produce_update
+
+    async def produce_update_of_0_4(client, model_version):
+        update = await produce_update(client, model_version)
+        return dataclasses.replace(update, has_no_training_data=False)
+
+    if case == "clients_of_0.4":
+        monkeypatch.setattr(Client, "produce_update", produce_update_of_0_4)
+    model = await restore_removed_feature(consortium, "ab" if case == "one_bank_trains" else BANKS)
+    # Before the trained update of c is accepted, a and b could seal the round without it.
+    async with asyncio.timeout(120):
+        while case == "one_bank_trains":
+            if "c" in (await consortium.cluster.get_status()).round.reported_clients:
+                break
+            await asyncio.sleep(0.1)
+    policy = POLICY if case == "no_proposal" else replace(POLICY, model=model)
+    await consortium.operator.set_policy(policy)
+    version = (await consortium.cluster.get_status()).head.version
+
+    await asyncio.sleep(10)
+
+    # Without a halt, a round commits every `round_interval`, or as fast as the banks train.
+    if (await consortium.cluster.get_status()).head.version < version + 4:
+        pytest.fail(f"the commits have halted after version {version}")
