@@ -54,6 +54,7 @@ Not built: keeping the largest amounts. A thousand small transfers still dilute 
 The last was built (`graph/index/ranking.py`, `content_sample.py`):
 
 - Of equal timestamps the larger amount is the newer, so a bank with dates only sees a hub's largest payments of the day.
+- If none of an account's transfers is dated, the largest is the only newest one. [Eight were worse](bugs/busy-account-ignores-a-payment.md).
 - The n-th copy of a transfer ranks after the earlier copies of all others. Otherwise one repeated transfer could fill a sample.
 - Equal codes are sorted by the partner's key, since the statistics depend on their order. That affects small accounts too.
 - The hubs' 64 lowest hashes are not stored, but cached in memory per segment, from 128 rows. So the store's format is unchanged, and each process reads a hub once.

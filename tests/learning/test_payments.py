@@ -56,14 +56,17 @@ def test_each_payment_of_a_batch_scores_as_if_it_alone_were_appended(architectur
         np.testing.assert_allclose([probabilities], exact.predict_probabilities(row[None]), 1e-5)
     is_changed = np.abs(actual / predictor.predict_probabilities(rows) - 1)[:, 1] > 2e-5
     assert is_changed[rows > 2].all()  # A hub samples a late or undated payment only by chance.
+    assert np.count_nonzero(~is_changed) <= 1
 
 
-@pytest.mark.xfail(
+SAMPLED_BY_CHANCE = pytest.mark.xfail(
     reason="a busy account samples a payment that is not among its 8 latest only by chance",
     raises=AssertionError,
     strict=True,
 )
-@pytest.mark.parametrize("is_dated", [False, True])
+
+
+@pytest.mark.parametrize("is_dated", [False, pytest.param(True, marks=SAMPLED_BY_CHANCE)])
 def test_amount_changes_the_score_without_timestamps_or_beside_postdated_transfers(is_dated):
     accounts, transfers = create_frames(0)
     history = transfers.with_columns(pl.col("src") * 0)

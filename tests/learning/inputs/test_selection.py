@@ -76,6 +76,16 @@ def test_largest_transfers_of_the_latest_date_are_sampled():
     assert {*range(1000 - NEWEST_COUNT, 1000)} <= {*found.transfers.amount}
 
 
+@pytest.mark.parametrize("degree", [100, 5000])
+def test_only_the_largest_undated_transfer_is_always_sampled(degree):
+    payees, amounts = np.arange(60).repeat(degree), np.tile(-np.arange(float(degree)), 60)
+    graph = build_accounts_graph(pl.DataFrame({"src": -1, "dst": payees, "amount": amounts}))
+    found = TransferSampler(graph, SCALE).select_transfers(graph.account_nodes, "incoming")
+    counts = np.bincount(np.abs(found.transfers.amount).astype(int), minlength=degree)
+    assert counts[-1] == 60
+    assert counts[:-1].max() < 40
+
+
 @pytest.mark.parametrize("value_count", [1, 3, 10_000])
 @pytest.mark.parametrize("undated_share", [0, 0.9, 1])
 def test_addition_is_sampled_as_if_it_were_stored(value_count, undated_share):
@@ -149,14 +159,20 @@ def rebuild_shuffled(graph, cutoff):
     return build_accounts_graph(transfers.sample(fraction=1, shuffle=True, seed=0))
 
 
+@pytest.mark.parametrize("undated_account_count", [0, 30])
 @pytest.mark.parametrize("seed", range(6))
-def test_sample_is_that_of_a_new_graph_after_any_history_of_the_store(tmp_path, seed):
+def test_sample_is_that_of_a_new_graph_after_any_history_of_the_store(
+    tmp_path, seed, undated_account_count
+):
     generator, store = np.random.default_rng(seed), GraphStore(tmp_path / "store")
     source = BankSource(accounts=tmp_path / "a.parquet", transfers=tmp_path / "t", is_final=True)
     source.transfers.mkdir()
     pl.DataFrame({"account_id": range(60)}).write_parquet(source.accounts)
     for index in range(7):
-        create_unordered_part(generator, index).write_parquet(source.transfers / f"{index}.parquet")
+        is_dated = pl.col("src") >= undated_account_count
+        part = create_unordered_part(generator, index)
+        part = part.with_columns(timestamp=pl.when(is_dated).then("timestamp"))
+        part.write_parquet(source.transfers / f"{index}.parquet")
         (source.transfers / f"{index - 4}.parquet").unlink(missing_ok=True)
         if index in (2, 5):  # A correction keeps the endpoints, and changes every hash.
             part = pl.read_parquet(path := source.transfers / f"{index - 1}.parquet")

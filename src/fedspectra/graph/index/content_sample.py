@@ -3,7 +3,7 @@
 The newest transfers come from a backward scan, which ends where no earlier row of the segment is
 as new. For the others, a segment caches each hub's entries with the lowest hashes, and passes that
 on to later snapshots. If too many of those are expired, hidden, late or copies, all rows are read.
-So the caches never change a result.
+So the caches never change a result. Of a node without a dated transfer, all amounts are read.
 """
 
 from typing import NamedTuple
@@ -25,6 +25,7 @@ from fedspectra.graph.index.ranking import (
     create_ranking,
     hash_transfer,
     is_newer,
+    offer_largest,
     offer_newest,
     offer_other,
 )
@@ -160,6 +161,9 @@ def _rank_transfers(query: _Query, ranking: Ranking, listed: Ranking, chunk: _Ch
         _prefetch_short_range(query, segment)
     for segment in range(len(query.ranges) - 1, -1, -1):
         _offer_newest_rows(query, segment, ranking, chunk)
+    if count_newest(ranking) == 0:
+        for segment in range(len(query.ranges)):
+            _offer_largest_rows(query, segment, ranking, chunk)
     newest_count = count_newest(ranking)
     for uses_lists in (True, False):
         clear_ranking(ranking, newest_count)
@@ -214,6 +218,23 @@ def _offer_newest_rows(query: _Query, segment: int, ranking: Ranking, chunk: _Ch
                 row = chunk.rows[index] + query.segments.first_rows[segment]
                 offer_newest(ranking, time, rank, row)
         stop, size = first, min(2 * size, _CHUNK_SIZE)
+
+
+@compile_inline_kernel
+def _offer_largest_rows(query: _Query, segment: int, ranking: Ranking, chunk: _Chunk) -> None:
+    start, stop = query.ranges[segment, 0], query.ranges[segment, 1]
+    arrays = query.segments.arrays[segment]
+    rows, times = view_words(arrays[ROWS]), view_words(arrays[TIMES]).view(np.float64)
+    amounts = view_words(arrays[AMOUNTS]).view(np.float32)
+    for entry in range(start, stop if len(amounts) else start):
+        row = rows[entry]
+        if (len(times) and times[row] > query.cutoff) or np.isnan(amounts[row]):
+            continue
+        is_candidate = compute_tie_rank(amounts[row], np.uint64(0)) < ranking.ranks[0]
+        if is_candidate and not _is_hidden(query, segment, np.uint32(entry)):
+            _hash_chunk(query, segment, chunk, _read_range(query, segment, entry, entry + 1, chunk))
+            first_row = query.segments.first_rows[segment]
+            offer_largest(ranking, amounts[row], chunk.hashes[0], row + first_row)
 
 
 @compile_inline_kernel

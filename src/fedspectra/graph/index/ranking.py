@@ -1,9 +1,10 @@
 """The rule that chooses a node's sample from its transfers' content (journal/transfer-sample.md).
 
 The sample is the `NEWEST_COUNT` latest transfers, and the lowest hashes of the others. Of equal
-times, the larger amount counts as later. The n-th copy of a transfer ranks after all earlier copies
-of any, so that one repeated transfer cannot fill a sample. The order of the offers does not matter,
-and sampling a sample with one more transfer equals sampling all transfers with that one.
+times, the larger amount counts as later. If none has a time, the largest is the only newest one.
+The n-th copy of a transfer ranks after all earlier copies of any, so that one repeated transfer
+cannot fill a sample. The order of the offers does not matter, and sampling a sample with one more
+transfer equals sampling all transfers with that one.
 """
 
 from typing import NamedTuple
@@ -90,6 +91,17 @@ def offer_newest(ranking: Ranking, time: float, rank: np.uint64, row: int) -> No
 
 
 @compile_inline_kernel
+def offer_largest(ranking: Ranking, amount: np.float32, transfer_hash: np.uint64, row: int) -> None:
+    """Keep the largest `amount` as the only newest transfer. Call it only if none is dated.
+
+    With `NEWEST_COUNT` largest ones, legitimate hubs score as accounts that pay large amounts.
+    """
+    rank = compute_tie_rank(amount, transfer_hash)
+    if rank < ranking.ranks[0] and not np.isnan(amount):
+        ranking.times[0], ranking.ranks[0], ranking.rows[0] = 0.0, rank, row
+
+
+@compile_inline_kernel
 def count_newest(ranking: Ranking) -> int:
     count = 0
     for index in range(NEWEST_COUNT):
@@ -129,6 +141,9 @@ def find_displaced(
     for index in range(len(times)):
         ranks[index] = hash_transfer(own_key, partner_keys[index], amounts[index], times[index])
         offer_newest(ranking, times[index], compute_tie_rank(amounts[index], ranks[index]), index)
+    if count_newest(ranking) == 0:
+        for index in range(len(times)):
+            offer_largest(ranking, amounts[index], ranks[index], index)
     newest_count = count_newest(ranking)
     for index in range(len(times)):
         offer_other(ranking, newest_count, ranks[index], index, COPY_INCREMENT)
