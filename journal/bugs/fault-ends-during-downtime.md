@@ -1,12 +1,12 @@
-# Matching opened no incident for a fault that ended during a downtime
+# Matching opens no incident for a fault that ended during a downtime
 
-Left open by [judging a downtime's rows](restart-misses-an-append.md).
+Open: a fix was undone. Left open by [judging a downtime's rows](restart-misses-an-append.md).
 
 **Symptom.** A bank lost 30% of its rows in the steps 9 to 17, and was down from step 8 to 30. It got no incident, so those rows counted as healthy.
 
 **Cause.** The scan found the fault and its end, but a verdict described only the present.
 
-**Fix.** In the first hour after a start, an ended alarm that no verdict has reported is reported for one round, with the usual checks of the peers. The next round closes it at its end.
+**Attempt (4bf06ad7).** In the first hour after a start, an ended alarm that no verdict has reported is reported for one round, with the usual checks of the peers. The next round closes it at its end.
 It is skipped if one of the bank's incidents reaches its onset.
 
 **Measured.** Matching alone on ten seeds of `clearing_network` with direct debits (201-204, 206, 208, 214-217), with all 40 banks down three times for 13 to 18 hours, one run each.
@@ -19,5 +19,6 @@ Those two are not diagnosed.
 The bank got a closed `unmatched_rows` incident for the 8 slots that were outstanding, which deletes their examples. It got none if it kept running, or before this change. In one process, a pause of three of four counterparties opened none.
 There, a backlog of the bank's own that had not begun to drain 50 minutes after the restart, and two hours after its pause, opened one for 2 slots.
 
-**Tests.** `test_fault_that_ends_during_a_downtime_is_recorded` and `test_fault_that_ends_during_a_downtime_is_recorded_once` in `tests/matching/test_restarts.py`.
-`test_each_fault_that_ends_during_a_downtime_is_recorded` and `test_restart_while_all_peers_drain_a_backlog_flags_nobody` there are expected failures.
+**Undone.** That cost is [lost data](restart-beside-backlogs-deleted-examples.md) at a healthy bank, which is worse than keeping the examples of a fault that is over. At the restart, late rows and lost rows look alike.
+
+**Test.** `test_fault_that_ends_during_a_downtime_is_recorded` in `tests/matching/test_restarts.py` is its expected failure.

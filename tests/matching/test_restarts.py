@@ -42,41 +42,17 @@ def test_fault_in_the_rows_of_a_downtime_is_flagged_at_the_start(
     assert 0.2 <= incident.rate <= 0.35
 
 
+@pytest.mark.xfail(reason="a verdict describes the present", raises=AssertionError, strict=True)
 @pytest.mark.parametrize("restarted_count", [1, 6])
 @pytest.mark.parametrize("change", [drop_rows, copy_rows])
 def test_fault_that_ends_during_a_downtime_is_recorded(change, restarted_count):
     consortium = Consortium({"banka": change(0.3, 9, 17)}, create_payments(6, 200, 46))
     restart_banks(consortium.run_steps(7), 30, BANK_IDS[:restarted_count]).run_steps(33)
+    assert "banka" in consortium.get_incidents()
     (incident,) = consortium.get_incidents()["banka"]
     period = [(each - START_TIME) / 300 for each in (incident.started_at, incident.ended_at)]
     assert period == pytest.approx([8, 17], abs=2)
     assert consortium.run_steps(46).get_incidents() == {"banka": (incident,)}
-
-
-def test_fault_that_ends_during_a_downtime_is_recorded_once():
-    consortium = Consortium({"banka": drop_rows(0.3, 9, 17)}, create_payments(6, 200, 36))
-    cursors = dict(consortium.run_steps(7).states["banka"].cursors)
-    incidents = consortium.run_steps(28).get_incidents()
-    consortium.states["banka"].cursors = cursors  # As if another test had found the incident.
-    assert restart_banks(consortium, 30).run_steps(36).get_incidents() == incidents
-
-
-@pytest.mark.xfail(
-    reason="only the last fault of a downtime is recorded", raises=AssertionError, strict=True
-)
-def test_each_fault_that_ends_during_a_downtime_is_recorded():
-    def drop_twice(rows):
-        return drop_rows(0.3, 58, 66)(drop_rows(0.3, 9, 17)(rows))
-
-    consortium = Consortium({"banka": drop_twice}, create_payments(6, 200, 86))
-    restart_banks(consortium.run_steps(7), 80).run_steps(86)
-    periods = [
-        [(each - START_TIME) / 300 for each in (incident.started_at, incident.ended_at)]
-        for incident in consortium.get_incidents()["banka"]
-    ]
-    if periods[-1] != pytest.approx([57, 66], abs=2):
-        pytest.fail(f"the incidents cover the steps {periods}, expected the last from 57 to 66")
-    assert periods[:-1] == [pytest.approx([8, 17], abs=2)]
 
 
 def test_fault_in_the_first_append_is_flagged():
@@ -140,11 +116,6 @@ def test_restart_beside_late_rows_flags_nobody(own_step, peer_step, restart_step
     assert 50 in consortium.scored_steps["banka"]
 
 
-@pytest.mark.xfail(
-    reason="no peer had the counterparts that would show its backlog",
-    raises=AssertionError,
-    strict=True,
-)
 def test_restart_while_all_peers_drain_a_backlog_flags_nobody():
     step = pl.when(STEP.is_between(10, 21)).then(22 + 3 * (STEP - 10)).otherwise(STEP)
     changes = dict.fromkeys(BANK_IDS[1:], lambda rows: rows.with_columns(step=step))

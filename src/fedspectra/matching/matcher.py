@@ -292,12 +292,11 @@ class Matcher:
         code = round(self._collectors.compute_leading_share() ** 0.5 * (CODE_COUNT - 1))
         return Status(slot, watermark, self._shares, recent, leading_code=code)
 
-    def assess_rows(self, known: KnownFaults) -> dict[int, Fault | None]:
+    def assess_rows(self) -> dict[int, Fault | None]:
         """Return the fault that each holder's rows show.
 
         Unmatched `OWN` rows are extra rows, and unmatched `PEER` rows are missing ones. A holder
-        without any evidence is absent. A fault that has ended in the unjudged period is returned
-        once, unless an incident of `known` reaches its onset.
+        without any evidence is absent.
         """
         progress, rows, parameters = self._progress, self._ledger.rows, self._parameters
         slot, late_shares = self._slot, progress.compute_late_shares()
@@ -329,9 +328,8 @@ class Matcher:
         known_slots = [each.known_fault.slot for each in self._states if each.known_fault]
         if min([slot, *known_slots]) > self._start_slot + _BATCH_SLOT_COUNT:
             self._dating_rows = []
-        recorded_slot = max([0, *(each.stop for each in known.excluded_slots)])
         return {
-            holder: self._find_fault(holder, ratios, expectations, recorded_slot)
+            holder: self._find_fault(holder, ratios, expectations)
             for holder, state in enumerate(self._states)
             if ratios[holder, :, : BATCH + holder].any()
             or (state.known_fault and self.has_baseline)
@@ -382,11 +380,7 @@ class Matcher:
         return np.asarray(rows["position"][is_extra])
 
     def _find_fault(
-        self,
-        holder: int,
-        ratios: NDArray[np.float32],
-        expectations: Expectations,
-        recorded_slot: int,
+        self, holder: int, ratios: NDArray[np.float32], expectations: Expectations
     ) -> Fault | None:
         """Decide whether the rows of `holder` show a fault, given the result of `sum_ratios`."""
         state, parameters, slot, fault = self._states[holder], self._parameters, self._slot, None
@@ -394,18 +388,11 @@ class Matcher:
         limits = parameters.slot_limit * np.cbrt(expectations.export_gaps ** (holder == OWN))
         weight = parameters.own_row_weight if holder == OWN else 1.0
         ratios, rows, table = ratios[holder], self._ledger.rows, self._ratio_table
-        is_starting = slot <= self._start_slot + _BATCH_SLOT_COUNT
         known = state.revise_known_fault(slot, ratios, limits, weight)
         alarm = state.find_alarm(slot, ratios, limits, weight, known)
         if known and alarm.has_ended and known.slot <= self._start_slot + _BATCH_SLOT_COUNT:
             earlier = self._search_unjudged_period(holder, known, expectations, limits, weight)
             alarm = earlier if earlier.has_ended else alarm
-        elif alarm.has_ended and not (known or state.is_open) and is_starting:
-            # No verdict was possible while this fault lasted.
-            age, new_state = alarm.last_age, AlarmState(parameters)
-            last = new_state.find_alarm(slot - age, ratios[age:], limits[age:], weight, None)
-            if last.direction != NO_ALARM and slot - age - last.age >= recorded_slot:
-                alarm = last._replace(age=age + last.age, last_age=age + last.last_age)
         if alarm.direction != NO_ALARM:
             period = slot - alarm.age, slot - alarm.last_age
             counts, excess, evidence = sum_excess(

@@ -141,7 +141,7 @@ class MatchingSession:
             return {}
         matcher = self._exchange.matcher
         matcher.delay_drops(-(-wait_seconds // SLOT_SECONDS))
-        faults = matcher.assess_rows(self._describe_incidents(entry.incidents if entry else ()))
+        faults = matcher.assess_rows()
         self.idle_reason = None if faults else _NO_ROWS if matcher.has_baseline else _NO_BASELINE
         if (fault := faults.get(OWN)) or (entry and entry.incidents):
             extra = matcher.find_extra_rows(fault) if fault else np.zeros(0, np.uint32)
