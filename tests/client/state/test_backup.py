@@ -150,6 +150,20 @@ def test_replace_keeps_the_stored_rows_of_a_set_aside_part(machine, backup_path,
     assert machine.ingest().current.graph.labels.tolist() == expected
 
 
+@pytest.mark.xfail(
+    reason="restore-deleted-set-aside-rows: no ingest has set the part aside yet",
+    raises=AssertionError,
+    strict=True,
+)
+def test_replace_keeps_the_rows_of_a_part_that_became_invalid_after_the_last_ingest(
+    machine, backup_path
+):
+    expected = ingest_week(machine).current.graph.labels.tolist()
+    pl.DataFrame({"other": [1]}).write_parquet(max((machine.bank.directory / "labels").iterdir()))
+    machine.run_command("restore-bank", backup_path, "--replace")
+    assert machine.ingest().current.graph.labels.tolist() == expected
+
+
 def test_backup_of_release_0_4_is_kept(machine):
     with zipfile.ZipFile(path := machine.directory / "backup.zip", "w") as archive:
         archive.writestr("bank-backup-1", "bank")
