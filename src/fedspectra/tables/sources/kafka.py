@@ -287,10 +287,13 @@ class KafkaSource:
 
     def _spool_messages(self, messages: list[Any], spool: Spool) -> dict[int, int]:
         """Add `messages` as a part. Return each partition's latest time in Unix milliseconds."""
-        state, decoded = spool.record.topic, decode_messages(messages, int(1000 * time.time()))
+        now_ms = int(1000 * time.time())
+        state, decoded = spool.record.topic, decode_messages(messages, now_ms)
         if len(decoded.rows):
             times = decoded.rows[POSITION_COLUMNS[2]]
-            name = spool.add_part(self._remove_erased_rows(decoded, spool), times[0], times[-1])
+            # The replacement of a future timestamp can be too early, so it must not expire a part.
+            max_time = max(times[-1], min(int(decoded.written_times.to_numpy().max()), now_ms))
+            name = spool.add_part(self._remove_erased_rows(decoded, spool), times[0], max_time)
             state.part_offsets[name] = decoded.offsets
             remove_conflicting_keys(spool, [name])
         malformed = decoded.positions.filter(~pl.col("is_object"))["partition", "offset"]
