@@ -51,6 +51,24 @@ sound changes would then be held: after a rate of 0.015 for 0.02, 0 of 400 versi
 
 Healthy versions of a small streaming consortium range from 0.08 to 0.48, so the alert to the operator compares with the lower quartile.
 
+## The cap in the margin
+
+Without a cap, [a diverged version passed](bugs/gate-passes-a-diverged-version-with-few-labels.md). The arguments of `judge_candidate` were recorded in ten runs of the benchmark's consortium,
+and replayed with each cap. The runs had 1 to 3 banks of up to 20,000 accounts (`economy`, `late`, `amlsim_fanin` and the product's generator) and 147 to 1,530 rounds, with every fifth version tested from 150 on.
+In seven, 2 to 10% of the fraud labels were swapped with legitimate ones. Five had a branch from version 60, with a rate of 1.0 for 4 rounds and 0.02 for 20. All runs served to choose the cap; none was held out.
+
+| Cap in nats | Healthy verdicts changed, of 6,359 | Runs whose worst healthy version came closer to a hold | A version with AUPRC 0.04 and loss 35 against 4 |
+|---|---|---|---|
+| None | | | passes |
+| 10 | 0 | 0 | passes |
+| **7** | 0 | 0 | held |
+| 5 | 0 | 1 | held |
+| 3 | 0 | 3 | held |
+
+A cap of 10 came first. On separate processes, nine attempts with it and six with 7 all ended with an AUPRC of 0.93 or more.
+
+No cap helps early in a divergence: a version with AUPRC 0.01 had a loss of only 18 against 4, and only the alert test held it.
+
 ## Found by tests and by reading
 
 - A reference without alerts made every good version a flood. So does a constant score near the threshold.

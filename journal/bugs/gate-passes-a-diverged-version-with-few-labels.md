@@ -1,6 +1,6 @@
 # The gate passes a diverged version at a bank with few labels
 
-Open. A model saw it once while it tested restores, and another reproduced it on a replica and a client as separate processes. The loss test is the same in release 0.4.
+A model saw it once while it tested restores, and another reproduced it on a replica and a client as separate processes. The loss test is the same in release 0.4.
 
 **Symptom.** The only bank had 3,000 accounts, and 186 held-out examples with 3 frauds. `set-policy` set a learning rate of 1.0 for about five rounds, and then 0.02 again.
 The gate held the first diverged versions back, and then passed one. `predict` had an AUPRC of 0.94 to 0.98 before.
@@ -13,10 +13,14 @@ The gate held the first diverged versions back, and then passed one. `predict` h
 A `rollback` separated the attempts. Two more runs without a restore gave 0.027 and 0.035, each at the third attempt. The second was on c6dee05b, before the gate's changes for restores.
 Two restores that kept a rate of 0.019 gave 0.98 and 0.99.
 
-**Cause.** The margin in `_is_loss_higher` in `learning/assessment.py` is three times the norm of the differences. The sum of k differences is at most √k times their norm, so nine never exceed it, whatever their size.
+**Cause.** The margin in `_is_loss_higher` in `learning/assessment.py` was three times the norm of the differences. The sum of k differences is at most √k times their norm, so nine never exceed it, whatever their size.
 A diverged model has a few very large errors. Only the alert test remains, and the number of alerts drifts through its range. The version then becomes the reference for the volume.
 
-**Why it is open.** A cap on each difference in the margin would bound it. But then one mislabelled example can hold back healthy versions as they become more confident.
-The cap needs [the gate's tuning](../version-gate.md) on long runs, and was not tried.
+**Fix.** Each difference is capped at 7 nats in the margin, and not in the sum. Negative differences have no cap, so the test is unchanged unless one example's loss rises by more than 7.
+The same function decides whether a candidate is clearly better than the reference for the volume, so a healthy version can now replace a diverged reference.
+[The gate's tuning](../version-gate.md#the-cap-in-the-margin) has the measurements. The stored states of the four failures above now fail the loss test.
 
-**Test.** `test_diverged_version_is_held_if_its_loss_is_in_few_examples` in `tests/client/scoring/test_gate.py` is its expected failure.
+**Test.** `test_diverged_version_is_held_if_its_loss_is_in_few_examples` and `test_healthy_version_replaces_a_diverged_reference_for_the_volume` in `tests/client/scoring/test_gate.py` fail without the fix.
+`test_confident_version_passes_despite_mislabelled_examples` bounds the cap from below.
+
+**Cost.** A healthy version is held if the loss of one mislabelled example rises by more than 21 nats, or that of three by more than 12 each. The largest healthy rise was 9.2.

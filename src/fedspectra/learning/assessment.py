@@ -28,6 +28,9 @@ _MIN_VOLUME_FACTOR, _MAX_VOLUME_FACTOR = 0.55, 3
 _MAX_NEW_ALERT_SHARE = 0.02
 _LOSS_TOLERANCE = 0.2
 _STANDARD_ERROR_COUNT = 3
+_MAX_NOISE_DIFFERENCE = 7
+"""In nats. An example adds at most this to the standard error, which would otherwise grow as fast
+as the loss of a diverged version."""
 
 
 class Assessment(NamedTuple):
@@ -133,5 +136,5 @@ def _measure_volume(assessment: Assessment, min_count: int) -> tuple[float, int]
 def _is_loss_higher(assessment: Assessment, other: Assessment) -> bool:
     """Return whether the loss of `assessment` exceeds that of `other` by more than noise does."""
     differences = assessment.losses - other.losses
-    margin = _STANDARD_ERROR_COUNT * np.linalg.norm(differences)
+    margin = _STANDARD_ERROR_COUNT * np.linalg.norm(differences.clip(max=_MAX_NOISE_DIFFERENCE))
     return bool(differences.sum() > _LOSS_TOLERANCE * other.losses.sum() + margin)

@@ -226,17 +226,40 @@ def test_loss_and_volume_are_each_a_reason_unless_the_loss_is_much_lower(
     assert expected in objection if expected else objection is None
 
 
-@pytest.mark.xfail(
-    reason="the margin of the loss test grows with the candidate's own errors",
-    raises=AssertionError,
-    strict=True,
-)
-def test_diverged_version_is_held_if_its_loss_is_in_few_examples():
-    reference = Assessment(np.float32(np.arange(3000) < 32), np.full(186, 0.05))
-    losses = reference.losses + 800 * (np.arange(186) < 5)
-    diverged = Assessment(np.float32(np.arange(3000) >= 3000 - 135), losses)
+def create_sparse_assessment(alert_count, added_losses):
+    """Return an assessment of 186 examples, with `added_losses` on the first of them."""
+    losses = np.float32(0.05 + np.pad(added_losses, (0, 186 - len(added_losses))))
+    return Assessment(np.float32(np.arange(3000) < alert_count), losses)
 
-    assert judge_candidate(diverged, reference, reference, is_suspect=True).objection
+
+@pytest.mark.parametrize("is_suspect", [False, True])
+@pytest.mark.parametrize(
+    "added_losses", [[800] * 5, [40, 40, 22, 20, 18, 12], [17, 5, 2, *[1] * 8], [100]]
+)
+def test_diverged_version_is_held_if_its_loss_is_in_few_examples(added_losses, is_suspect):
+    reference = create_sparse_assessment(32, [])
+    diverged = create_sparse_assessment(135, added_losses)
+
+    verdict = judge_candidate(diverged, reference, reference, is_suspect)
+
+    assert "held-out loss" in (verdict.objection or "")
+
+
+@pytest.mark.parametrize(("mislabelled_count", "loss"), [(1, 22), (3, 14), (9, 9)])
+def test_confident_version_passes_despite_mislabelled_examples(mislabelled_count, loss):
+    reference = create_sparse_assessment(32, [2] * mislabelled_count)
+    confident = create_sparse_assessment(32, [loss] * mislabelled_count)
+
+    assert judge_candidate(confident, reference, reference).objection is None
+
+
+def test_healthy_version_replaces_a_diverged_reference_for_the_volume():
+    healthy = create_sparse_assessment(32, [])
+    diverged = create_sparse_assessment(135, [800] * 5)
+
+    verdict = judge_candidate(healthy, healthy, diverged)
+
+    assert verdict == Verdict(None, has_lowest_loss=True, has_most_alerts=True)
 
 
 def test_suspect_version_raises_the_reference_and_has_no_excuse():
