@@ -39,6 +39,8 @@ def test_prepared_banks_flag_rows_that_only_matching_can_see(
     monkeypatch.setenv("PYTHONUNBUFFERED", "1")
     prepare = [sys.executable, "-m", "fedspectra.simulation.prepare"]
     prepared = list_kernels(subprocess.check_output(prepare, text=True))
+    for kernel in ("selection.find_positions", "scans.update_entries"):  # Only some runs use them.
+        assert any(name.startswith(kernel) for name in prepared)
     payments = create_payments(4, 120, STEP_COUNT)
     for index, name in enumerate(BANK_IDS[:4]):
         rows = payments.filter((pl.col("src_bank") == name) | (pl.col("dst_bank") == name))

@@ -26,6 +26,7 @@ def compile_graph_kernels() -> None:
     assert graph is not None
     graph = graph.with_overlay(Overlay(np.array([0], np.uint32)))
     graph.sample_transfers(graph.account_nodes, "outgoing", fanout=1, seed=0)
+    graph.with_overlay(Overlay(np.array([1], np.uint32))).inherit_indexes(graph)
     NodeTable.from_distinct_keys(graph.node_keys).reserve(100)
     graph.find_nodes(graph.node_keys)
     gather_values(graph.out_degree, graph.account_nodes)
