@@ -1,6 +1,6 @@
 # The gate passes a diverged version at a bank with few labels
 
-A model saw it once while it tested restores, and another reproduced it on a replica and a client as separate processes. The loss test is the same in release 0.4.
+Fixed in part. A model saw it once while it tested restores, and another reproduced it on a replica and a client as separate processes. The loss test is the same in release 0.4.
 
 **Symptom.** The only bank had 3,000 accounts, and 186 held-out examples with 3 frauds. `set-policy` set a learning rate of 1.0 for about five rounds, and then 0.02 again.
 The gate held the first diverged versions back, and then passed one. `predict` had an AUPRC of 0.94 to 0.98 before.
@@ -24,3 +24,7 @@ The same function decides whether a candidate is clearly better than the referen
 `test_confident_version_passes_despite_mislabelled_examples` bounds the cap from below.
 
 **Cost.** A healthy version is held if the loss of one mislabelled example rises by more than 21 nats, or that of three by more than 12 each. The largest healthy rise was 9.2.
+
+**What is open.** A diverged version passes the loss test if its loss has risen by only a few tens of nats, as by 10 in each of three examples or by 7 in each of six.
+One with an AUPRC of 0.01 had a loss of 18 against 4. Only the alert test remains, and it compares the number of alerts, not their accounts.
+`test_diverged_version_is_held_if_its_loss_has_risen_by_tens_of_nats` is the expected failure.

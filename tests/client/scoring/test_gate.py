@@ -245,6 +245,20 @@ def test_diverged_version_is_held_if_its_loss_is_in_few_examples(added_losses, i
     assert "held-out loss" in (verdict.objection or "")
 
 
+@pytest.mark.xfail(
+    reason="the margin of the loss test covers a rise of a few tens of nats in a few examples",
+    raises=AssertionError,
+    strict=True,
+)
+@pytest.mark.parametrize("added_losses", [[14], [10] * 3, [7] * 6])
+def test_diverged_version_is_held_if_its_loss_has_risen_by_tens_of_nats(added_losses):
+    reference = create_sparse_assessment(32, [])
+    diverged = create_sparse_assessment(135, added_losses)
+    diverged = diverged._replace(scores=diverged.scores[::-1])  # No alert of `reference` remains.
+
+    assert judge_candidate(diverged, reference, reference, is_suspect=True).objection
+
+
 @pytest.mark.parametrize(("mislabelled_count", "loss"), [(1, 22), (3, 14), (9, 9)])
 def test_confident_version_passes_despite_mislabelled_examples(mislabelled_count, loss):
     reference = create_sparse_assessment(32, [2] * mislabelled_count)

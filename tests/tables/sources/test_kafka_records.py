@@ -21,8 +21,9 @@ from fedspectra.tables.erasures import Erasure
 from fedspectra.tables.keys import compute_node_keys
 from fedspectra.tables.listing import locate_spools
 from fedspectra.tables.order_options import SourceOrder, VersionRule
-from fedspectra.tables.sources.spool import lock_spool, lock_spool_directory
+from fedspectra.tables.sources.spool import Spool, lock_spool, lock_spool_directory
 from fedspectra.tables.sources.spool_erasure import erase_rows
+from fedspectra.tables.sources.spool_merge import merge_spools
 from fedspectra.tables.sources.spooled_table import IdReader
 from tests.support.tables.kafka import MockCluster
 
@@ -548,6 +549,29 @@ def test_time_far_in_the_past_expires_no_record_with_a_future_time(bank):
     assert bank.read_amounts() == [1, 2]
     bank.cluster.send_records("transfers", create_transfers([3]), 0, -3600)
     assert bank.read_amounts() == [1, 2, 3]
+
+
+DATED_BY_REPLACED_TIMES = pytest.mark.xfail(
+    reason="a merge dates a backup's part by the times that replaced its future timestamps",
+    raises=AssertionError,
+    strict=True,
+)
+
+
+@pytest.mark.parametrize("age_days", [0, pytest.param(30, marks=DATED_BY_REPLACED_TIMES)])
+def test_restored_record_with_a_future_time_stays_for_a_window(bank, age_days):
+    bank.set_options(transfers=bank.create_url("transfers", "&window_seconds=86400"))
+    bank.cluster.send_records("transfers", create_transfers([1]), 0, -3600)
+    bank.cluster.send_records("transfers", create_transfers([2]), 0, 86_400 * age_days)
+    bank.read_amounts()
+    (directory,) = (path.parent for path in bank.directory.glob("spool/*/spool.json"))
+    backup_directory = directory.rename(bank.directory / "backup")
+    bank.cluster.send_records("transfers", create_transfers([3]), 0)
+    bank.cluster.delete_records("transfers", 2)
+    bank.read_amounts()
+    merge_spools(Spool(directory), Spool(backup_directory))
+    bank.cluster.send_records("transfers", create_transfers([4]), 0)
+    assert bank.read_amounts() == [1, 2, 3, 4]
 
 
 @pytest.mark.xfail(
