@@ -62,7 +62,8 @@ The degrees and the index of hidden rows were not timed by themselves. With them
 
 ## What stands in the way
 
-An earlier run in 32 GiB had a pass of 68 s, parts of 1.1 s (slowest 3.9), and parts of 2.3 s (slowest 5.7) during the repair. The manual's run had no disk read to speak of until its first part, and
+An earlier run in 32 GiB had a pass of 68 s, parts of 1.1 s (slowest 3.9), and parts of 2.3 s (slowest 5.7) during the repair. The next had a cold start of 91 s, a pass of 74 s (88 with a part every 11 s, against 61 to 68 without a limit),
+parts of 1.1 s (slowest 4.9) and 2.0 s (slowest 6.5), a peak of 11.4 GiB, and 77 GB of reads. [Later runs](transfer-sample.md#at-40m-accounts) replaced it in the manual. It had no disk read to speak of until its first part, and
 15,000 major faults after that.
 
 - **The first parts in 32 GiB.** In both runs the third was the slowest, and 15 to 22 GB were read. The stream's fit runs then, beside two tables of the scorer, and is the likely cause. It was not isolated.

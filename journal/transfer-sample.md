@@ -92,3 +92,35 @@ AUPRC with late labels, for two seeds each. "Dense" is as above.
 | `fraud_only`, seeds 10 and 11 | 0.590, 0.430 | 0.590, 0.429 | 0.598, 0.434 |
 | Dense | 0.359, 0.338 | 0.360, 0.342 | 0.379, 0.333 |
 | Dense, dates only | 0.308, 0.294 | 0.307, 0.304 | 0.317, 0.313 |
+
+### At 40M accounts
+
+**The bank still runs in 32 GiB, and a part takes about 30% longer.** c6dee05b (by position) and 12e06232 (by content) ran alternately, each from a cold start on the same files:
+
+```sh
+python -m benchmarks.bank_memory --accounts 40000000 --parts 18 --round-interval 60 --memory-gib 32
+```
+
+The commits also differ by other fixes, so the sample's own share was not isolated. The release has later fixes, which were not measured.
+To fit an hour, only the first pair ran every phase. The others were stopped after the nine ordinary parts, and the last run reached the time limit after its pass.
+The AMD EPYC virtual machine ran nothing else, but its host did: in the second pair, the virtual CPUs waited for 224 and 86 s, against at most 11 s in the others.
+
+| Seconds, in the order of the runs | By position | By content |
+|---|---|---|
+| A cold start, to the first scores | 103, 137, 111 | 100, 118, 102 |
+| Pass | 77, 109, 111 | 82, 103, 62 |
+| Epoch, median | 4.3, 6.2, 5.6 | 4.9, 6.4, 5.3 |
+| A part: median of 9 | 1.09, 0.87, 1.70 | 1.42, 1.46 |
+| A part: slowest of 9 | 1.6, 1.4, 2.6 | 3.1, 1.9 |
+| A part: median over all runs | 1.09 | 1.44 |
+| Peak anonymous GiB, during the pass | 9.6, 9.7, 9.7 | 9.9, 9.9, 9.9 |
+| Peak anonymous GiB, during the ordinary parts | 9.9, 10.1, 9.6 | 9.9, 10.5 |
+| **First pair only** | | |
+| A part during a repair: median; slowest of 9 | 1.1; 2.5 | 1.2; 6.5 |
+| Peak anonymous GiB, during the repair | 9.9 | 10.4 |
+| A corrected part; a part of 2.4M rows | 5.2; 24.5 | 5.2; 31.5 |
+| A round: median; slowest of 8 | 1.2; 1.8 | 1.3; 12.6 |
+| Read from the disk after the start, GB | 11 | 20 |
+
+The start and the pass vary more between runs than between the commits. So does a part's median, but the first pair's timers agree with its increase: inference for parts took 46 and 63 s in all,
+while ingest took 85 and 83 s, and inference for passes 197 and 200 s. No profile was taken, and the round of 12.6 s, which was the last, is unexplained.
