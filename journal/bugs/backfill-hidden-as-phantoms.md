@@ -12,7 +12,6 @@ rows with its timestamps.
 
 **Cost.** After a compaction, the phantoms of an incident of another kind are visible again, as before fd78b15c.
 
-**Still open**, with expected failures: a backfill that arrives during the incident, or belongs to the period of a phantom incident. A drop
-could ignore the order of ids. But `merge_incidents` gives phantoms that precede a drop by less than a day its kind, so they would become visible. That was not tried.
+The older case is [open](backfill-during-an-incident-is-hidden.md).
 
 **Test.** `test_backfill_of_one_off_payments_is_not_hidden` in `tests/repair/test_stream.py`.

@@ -12,8 +12,6 @@ which finds no object. In a rebuilt store, both times were equal.
 
 **Cost.** A new customer with an erased id is not captured once their transfers are compacted. That was already so on a local disk.
 
-**Still open.** A file that `DELETE`, `UPDATE` or `MERGE` rewrites is a delivery, like any other rewritten file (30 examples again, after a `DELETE`). So is a compaction whose commit
-the log has lost before a store first reads it. An erasure therefore needs the customer's transfers removed, as docs/labels.md says.
-`test_deletion_of_other_rows_makes_no_erased_account_a_new_customer` is the expected failure.
+Other rewrites [still do](rewritten-file-undoes-an-erasure.md).
 
 **Test.** `test_compaction_makes_no_erased_account_a_new_customer` in `tests/tables/sources/test_objects.py`.

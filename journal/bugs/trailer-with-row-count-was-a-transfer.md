@@ -8,8 +8,7 @@ Found by a model that tested the clients and connectors, with `inspect`.
 
 **Fix.** In a last row that has the number of the preceding rows and no time, any id without a digit is a caption. The row is refused like other totals, and `literal_ids` admits it.
 
-**Regression.** A model that tested the fix saw `inspect` refuse valid files, such as one without any times whose 101st row is `alice,bob,100,`.
-The row must now be the only one of its batch without a time, and no other row there may have the caption.
+That [refused valid files](undated-transfer-was-refused-as-trailer.md), and is narrower now.
 
 **Not covered.** A file without a time column, or with other empty times, still needs a known word.
 A transfer that meets all of these conditions is refused.
