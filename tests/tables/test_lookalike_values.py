@@ -1,12 +1,13 @@
 """Day numbers, operation codes and cash rows that resemble something else."""
 
+from copy import copy
 from datetime import UTC, datetime
 
 import numpy as np
 import pytest
 
 from fedspectra.protocol.errors import InputError
-from fedspectra.tables import TableOptions, read_accounts
+from fedspectra.tables import TableOptions, chunks, read_accounts
 from tests.support.tables.files import read_column, read_parts, write_files
 
 ORDERS = [None, "day-first", "month-first", "year-first"]
@@ -120,6 +121,26 @@ def test_last_transfer_with_the_row_count_is_read_if_other_rows_lack_a_time_too(
 def test_last_transfer_with_the_row_count_is_read_if_its_ids_have_other_rows(tmp_path, row):
     rows = f"src,dst,amount,timestamp\nalice,11,7,5\nbob,11,5,6\n{row}\n"
     assert len(read_parts(tmp_path, rows)) == 3
+
+
+@pytest.mark.xfail(
+    reason="a chunk is converted before the rows of earlier chunks are counted",
+    raises=pytest.fail.Exception,
+    strict=True,
+)
+def test_trailer_is_refused_while_earlier_chunks_are_being_converted(tmp_path, monkeypatch):
+    convert_chunk = chunks._convert_chunk
+
+    def convert_early(part, decode, converter, known, start, end):
+        known = copy(known)
+        known.row_offset = 0
+        return convert_chunk(part, decode, converter, known, start, end)
+
+    monkeypatch.setattr(chunks, "_convert_chunk", convert_early)
+    monkeypatch.setattr("fedspectra.tables.csv_file._BLOCK_SIZE", 256)
+    rows = "11,12,1.25,5\n" * 500
+    with pytest.raises(InputError, match="is a total row"):
+        read_parts(tmp_path, f"src,dst,amount,timestamp\n{rows}EOF,500,750,\n")
 
 
 @pytest.mark.parametrize("row", ["11,TOTAL,9.5,6", "Summa,12,9.5,6"])

@@ -551,14 +551,7 @@ def test_time_far_in_the_past_expires_no_record_with_a_future_time(bank):
     assert bank.read_amounts() == [1, 2, 3]
 
 
-DATED_BY_REPLACED_TIMES = pytest.mark.xfail(
-    reason="a merge dates a backup's part by the times that replaced its future timestamps",
-    raises=AssertionError,
-    strict=True,
-)
-
-
-@pytest.mark.parametrize("age_days", [0, pytest.param(30, marks=DATED_BY_REPLACED_TIMES)])
+@pytest.mark.parametrize("age_days", [0, 30])
 def test_restored_record_with_a_future_time_stays_for_a_window(bank, age_days):
     bank.set_options(transfers=bank.create_url("transfers", "&window_seconds=86400"))
     bank.cluster.send_records("transfers", create_transfers([1]), 0, -3600)

@@ -100,7 +100,7 @@ class RowAlignment:
 def _list_rows(spool: Spool, first_part: int, *, has_digests: bool) -> pl.DataFrame:
     """Return the `index`, `part`, `row`, position and `hash` of each row of `spool`.
 
-    A row without a time lies between the `time` and the `max_time` of its part.
+    A row without a time has the first `time` of its part.
     """
     frames, damaged_names = [], spool.list_damaged_names()
     for number, (name, part) in enumerate(spool.record.parts.items(), first_part):
@@ -117,7 +117,6 @@ def _list_rows(spool: Spool, first_part: int, *, has_digests: bool) -> pl.DataFr
             (frame if len(frame) else frame.clear(1)).with_columns(
                 part=pl.lit(number, pl.UInt32),
                 time=pl.col("time").fill_null(part.min_cursor),
-                max_time=pl.col("time").fill_null(part.max_cursor),
             )
         )
     return pl.concat(frames).with_columns(index=pl.int_range(pl.len(), dtype=pl.UInt32))

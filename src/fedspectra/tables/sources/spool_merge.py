@@ -66,8 +66,10 @@ def _replace_parts(present: Spool, saved: Spool, alignment: RowAlignment) -> Non
                     offsets[name] = offsets[source_name]
             continue
         present.write_part(name, _gather_rows(sources, selected))
-        parts[name] = SpooledPart(*selected.select(pl.min("time"), pl.max("max_time")).row(0))
         used = [sources[index] for index in selected["part"].unique()]
+        # A row's time can be the replacement of a future timestamp, which must not expire it.
+        max_time = max(spool.record.parts[each].max_cursor for spool, each in used)
+        parts[name] = SpooledPart(selected.select(pl.min("time")).item(), max_time)
         if all(
             each in spool.record.topic.part_offsets and (spool is present or alignment.is_one_log)
             for spool, each in used
