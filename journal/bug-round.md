@@ -114,13 +114,50 @@ These came after b90055f4. Three independent tests covered the core, the clients
 Not attempted: the order of rows in scores, full exports, a move in place, a skip under a fast clock, and the election at 50 Mbit/s. Issue 64's targets are missed, with
 [4.0 false alarms](who-books-first.md#result) per 400 bank-days and a recall that is 13 points below 0.4's. That run predates the last changes to matching and the counts.
 
+## Before the release
+
+These came after c6dee05b. Three more independent tests covered the core, the clients and the operator's tools, and the fixes were tested by others than their authors.
+
+| | Lost data | Security | Wrong answer | Halt, memory | Promise, minor | All |
+|---|---|---|---|---|---|---|
+| Open before, and fixed | 2 | | 8 | 1 | | 11 |
+| Open before, and fixed in part | 1 | | 6 | 1 | | 8 |
+| New in earlier code | 4 | 2 | 14 | 5 | 7 | 32 |
+| Of those, open in whole or part | 3 | 1 | 7 | 4 | 2 | 17 |
+| New in these fixes | 4 | | 7 | | 1 | 12 |
+| Of those, open in whole or part | | | 4 | | | 4 |
+
+| Open before | Fixed | Fixed in part |
+|---|---|---|
+| Lost data | An incident's late end after a long downtime; an uncommitted write of 0.4 | An `erase` under a fast clock |
+| Wrong answer | The order of rows in scores; a faulty restore passes the gate; updates undo a rollback; a skip under a fast clock; an early end of lost credits; a late exporter's direct debits; two texts of one amount; loose ids of 0.2 | An unstored pin; reloaded tables; an adjacent mirror; two late files; a fault in one surge; an incident from the history closes |
+| Halt | A move in place | The slowest download |
+
+| New in earlier code | Fixed | Open in whole or part |
+|---|---|---|
+| Lost data | `restore-bank` deletes healthy examples | A new key loses erasures; `--replace` deletes a set-aside part's rows; a substitute deletes refused items |
+| Security | A compaction undoes an erasure | So does a rewritten file |
+| Wrong answer | Kafka's fetch order; Iceberg's format 1; `missing-rows.parquet`; descending ids; the upgrade steps omit `serve`; a late posting advances the feed; a mirror with a gap | A PostgreSQL reload; a compaction undoes a repair; a future Kafka time; the gate's margin; a backfill during an incident; a short drop's end; a first backlog |
+| Halt | One Kafka record blocks the expiry | A restore from before a removed feature; a lost renewal; two crashes during a restore |
+| Minor | The manual's clip bound; a trusted `rollback_version`; a trailer's row count; a compacted append; a repair's kernels | A large file's trailer; a higher proof of a loss |
+
+| New in these fixes | Fixed or undone | Open in whole or part |
+|---|---|---|
+| Lost data | A recurring accepted change, and a restart beside backlogs (both undone); an old Kafka time expires records, in an update and in a restore | |
+| Wrong answer | An expired Iceberg snapshot; a payment's default time; a closed drop's backfill | A busy account ignores a payment; faulty examples stay after a restore; a restart loses a deferred alarm; a future Kafka time takes an old one |
+| Minor | An undated transfer is refused as a trailer | |
+
+Attempts that failed or were undone: a later fault after `accept-baseline`, a fault that ends in a downtime, a late source's batch, a shared drop's rate, and a short drop's end.
+Not attempted now: full exports, large new collectors, PostgreSQL's booleans, `serve`'s p99, and the earlier halts. Detection still [misses its target](who-books-first.md#the-releases-run), with 3.4 false alarms per 400 bank-days.
+
 ## Gaps in the evidence
 
 - Not measured again: 400 complete clients since the fixes above, `serve` at 40M accounts, the ratio to Flower, 10,000 banks in three sites, and the gate's verdicts with one-byte states.
 - The [live upgrade](independent-check.md#the-live-upgrade-from-04) passed 61 of 62 checks, before the last fixes. The Helm charts' commands were only read, and Kafka only ran on librdkafka's mock.
 - Many new tests before b90055f4 were not run against the unfixed source; the reproductions on real processes show those bugs. The reproductions' controls were not run again.
 - The fixes of the uncommitted write and of the mailbox before the takeover were run only by their author, and read by another. The known issues mark the open bugs that have no expected failure.
-- The history check of the core does not check the mailbox's losses across a change of host. The fault checker and `verify` take a manifest's `rollback_version` on trust.
+- The [last history check](independent-check.md#release-05-after-its-last-fixes) lists the promises that it does not cover. The 40M bank was timed before the last change of the sample, on a contended host.
+- Some fixes were rerun only in one process or by their tests: 0.4's uncommitted write, the downloads, two texts of one amount, and the undoing in matching. The last fix of `restore-bank` and the warm-up had no separate tester.
 - A stored profile with routines has no test. `test_overload.py` no longer asserts that a burst's uploads span a second, which was a speed inside an expected failure that could not fail. Another of its tests bounds the queues.
 
 ## Leads
@@ -129,11 +166,12 @@ Not attempted: the order of rows in scores, full exports, a move in place, a ski
 - A standby's second takeover may post its old note.
 - Since the bulk lane yields to large posts, the last histories once took 27 s, not 10, beside paused banks. A replica once declared itself slow after another's kill.
 - At 1,500 synthetic banks, one of three runs exceeded a timeout of 70 s, which was not diagnosed. Banks of 0.4 loosen the cross-bank test of binary features by one.
-- After one proof of loss, higher ones get 503.
+- An upsert that rewrites older files of a Delta or Iceberg table often leaves a reported conflict. Following the replicas' advice after a crash in a restore may lose versions, which was not tried.
+- With 12-hour parts at the counterparties, an incident was still open 14 steps after a restart. A `backup-bank` as root may leave `directive-keys` unreadable to the client. One round of the 40M bank took 12.6 s.
 - Helm's Secrets lack `started`. The weighting's timeout does not grow with the banks, and etcd grows at 12,000.
 - `confirm-input` does not reach a standby. A held accounts table can get reader version 4 with 0.3's category codes.
 - Healthy daily parts once opened a "69% drop". Counts now tolerate a fault that recurs at one time of day. A bank of 600 accounts without labels held 59 versions back.
 - Two reproductions of 0.2's lost versions timed out on a loaded machine, which was not diagnosed.
-- A slow download of the latest model may be aborted repeatedly. After a rollback, tiny unlabelled updates can clip healthy ones for a round. At 50 Mbit/s, a resumed follower once stayed unready for over 120 s.
+- After a rollback, tiny unlabelled updates can clip healthy ones for a round. At 50 Mbit/s, a resumed follower once stayed unready for over 120 s.
 - The tolerance for unknown collectors delayed a wrong join's flag from 3 slots to 16. After two late files a drop takes nine parts, not three. After a stall of 40 slots, an incident of counts ended 10 slots late.
-- A monitor that 0.4 fitted misses a lost acceptance. `serve` once stayed unready for 180 s after a discarding restore. A mirror with a gap at the last read offset may go unnoticed.
+- A monitor that 0.4 fitted misses a lost acceptance. `serve` once stayed unready for 180 s after a discarding restore.

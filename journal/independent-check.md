@@ -143,3 +143,33 @@ Eight fixes had no test. Each now has one, which failed when its fix was reverte
 The failed check requires that matching shows the phantoms within 7 parts. The stream flagged them after 3, and the counts showed them after 4. A part has about
 4 phantom credits from other banks. Replayed in lockstep, matching needed 5, 5 and 10 parts under 0.4 and 8, 6 and 6 under 0.5, each with other random keys. With fixed keys both needed 6,
 and 7 and 8 if the counterparties were one part behind. So the check depends on the keys in both releases. It was left unchanged, and the scenario was not repeated.
+
+## Release 0.5, after its last fixes
+
+Models that wrote none of the fixes checked 39677c44. One change of the source followed: `restore-bank` dates a rebuilt Kafka part by its source parts, a fix by the model that found the bug.
+The machine was shared, at load averages of 90 to 210.
+
+The second checker, extended to 98 rules, recorded unchanged processes through relays, with every trigger on that 0.4's check had avoided.
+
+| Faults | Replicas | Versions | Fault count | Requests | Violations | Altered records rejected |
+|---|---|---|---|---|---|---|
+| Restores, skips and rollbacks, with complete clients | 3 | 250 | 8 of 11 | 37,173 | **1** | Not run |
+| Its other three faults, without complete clients | 3 | 87 | 4 | 8,266 | 0 | 93 of 94 |
+| The same list | 5 | 302 | 11 | 42,123 | 0 | 99 of 99 |
+| Kills, pauses, cuts and a flooding bank | 3 | 374 | 14 | 31,746 | 0 | 94 of 94 |
+| | 5 | 327 | 14 | 32,338 | 0 | 93 of 93 |
+| Empty, rolled-back, damaged, full and hung disks | 3 | 356 | 7 | 31,283 | 0 | 95 of 95 |
+| | 5 | 238 | 7 | 30,395 | 0 | 93 of 93 |
+| A smaller model; changes of the replicas | 3 to 4 | 387 | 2 | 31,592 | 0 | 89 of 89 |
+| The weighting's forks | 3 | 38 | 2 | 25,703 | 0 | 87 of 87 |
+| Cuts with demotions, twice | 5 | 1,136 | 9 | 103,155 | 0 | 189 of 189 |
+
+**The violation is a halt without loss:** a restore never finished after its replica had crashed in its first start. Reproducing it showed a second such halt. Release 0.4 has both, and both are open,
+because a change of the restore could no longer be checked under faults. The accepted alteration had substituted a version with the same model.
+
+An earlier run, on a6f718de, had 992 versions, 36 faults and one stall of 66 s after a cut and a demotion. It did not recur in the 9 such faults above. The harness's relay is suspected, which is not proven.
+
+**Not checked by these records:** the promises on inputs, labels, scores, repair and speed, most of those on detection, clock skew, restores of two branches, missing fsyncs, and most rows of the tables of halts.
+Those rest on the test suite and the reproductions. `benchmarks.soak` and the separate machines were not run on 0.5's last commits.
+
+No changed line of `tests/faults/` or `tests/upgrade/` since c6dee05b is less strict. The checker's clip bound follows the new rule for updates from before a rollback, and it now recomputes `rollback_version`.
