@@ -122,8 +122,8 @@ These came after c6dee05b. Three more independent tests covered the core, the cl
 |---|---|---|---|---|---|---|
 | Open before, and fixed | 2 | | 8 | 1 | | 11 |
 | Open before, and fixed in part | 1 | | 6 | 1 | | 8 |
-| New in earlier code | 4 | 2 | 14 | 5 | 7 | 32 |
-| Of those, open in whole or part | 3 | 1 | 7 | 4 | 2 | 17 |
+| New in earlier code | 4 | 2 | 15 | 5 | 7 | 33 |
+| Of those, open in whole or part | 3 | 1 | 8 | 4 | 2 | 18 |
 | New in these fixes | 4 | | 7 | | 1 | 12 |
 | Of those, open in whole or part | | | 4 | | | 4 |
 
@@ -137,7 +137,7 @@ These came after c6dee05b. Three more independent tests covered the core, the cl
 |---|---|---|
 | Lost data | `restore-bank` deletes healthy examples | A new key loses erasures; `--replace` deletes a set-aside part's rows; a substitute deletes refused items |
 | Security | A compaction undoes an erasure | So does a rewritten file |
-| Wrong answer | Kafka's fetch order; Iceberg's format 1; `missing-rows.parquet`; descending ids; the upgrade steps omit `serve`; a late posting advances the feed; a mirror with a gap | A PostgreSQL reload; a compaction undoes a repair; a future Kafka time; the gate's margin; a backfill during an incident; a short drop's end; a first backlog |
+| Wrong answer | Kafka's fetch order; Iceberg's format 1; `missing-rows.parquet`; descending ids; the upgrade steps omit `serve`; a late posting advances the feed; a mirror with a gap | A PostgreSQL reload; a compaction undoes a repair; a future Kafka time; the gate's margin; a backfill during an incident; a short drop's end; a first backlog; parts during a background scan |
 | Halt | One Kafka record blocks the expiry | A restore from before a removed feature; a lost renewal; two crashes during a restore |
 | Minor | The manual's clip bound; a trusted `rollback_version`; a trailer's row count; a compacted append; a repair's kernels | A large file's trailer; a higher proof of a loss |
 
@@ -147,13 +147,15 @@ These came after c6dee05b. Three more independent tests covered the core, the cl
 | Wrong answer | An expired Iceberg snapshot; a payment's default time; a closed drop's backfill | A busy account ignores a payment; faulty examples stay after a restore; a restart loses a deferred alarm; a future Kafka time takes an old one |
 | Minor | An undated transfer is refused as a trailer | |
 
+The last live upgrade showed two more wrong answers, once each and of unknown origin: a false drop at a suspended bank, and held healthy versions. Both are open.
+
 Attempts that failed or were undone: a later fault after `accept-baseline`, a fault that ends in a downtime, a late source's batch, a shared drop's rate, and a short drop's end.
 Not attempted now: full exports, large new collectors, PostgreSQL's booleans, `serve`'s p99, and the earlier halts. Detection still [misses its target](who-books-first.md#the-releases-run), with 3.4 false alarms per 400 bank-days.
 
 ## Gaps in the evidence
 
 - Not measured again: 400 complete clients since the fixes above, `serve` at 40M accounts, the ratio to Flower, 10,000 banks in three sites, and the gate's verdicts with one-byte states.
-- The [live upgrade](independent-check.md#the-live-upgrade-from-04) passed 61 of 62 checks, before the last fixes. The Helm charts' commands were only read, and Kafka only ran on librdkafka's mock.
+- The last [live upgrade](independent-check.md#release-05-after-its-last-fixes) passed 60 of 62 checks. The Helm charts' commands only ran as local processes, and Kafka only ran on librdkafka's mock.
 - Many new tests before b90055f4 were not run against the unfixed source; the reproductions on real processes show those bugs. The reproductions' controls were not run again.
 - The fixes of the uncommitted write and of the mailbox before the takeover were run only by their author, and read by another. The known issues mark the open bugs that have no expected failure.
 - The [last history check](independent-check.md#release-05-after-its-last-fixes) lists the promises that it does not cover. The 40M bank was timed before the last change of the sample, on a contended host.
@@ -167,6 +169,7 @@ Not attempted now: full exports, large new collectors, PostgreSQL's booleans, `s
 - Since the bulk lane yields to large posts, the last histories once took 27 s, not 10, beside paused banks. A replica once declared itself slow after another's kill.
 - At 1,500 synthetic banks, one of three runs exceeded a timeout of 70 s, which was not diagnosed. Banks of 0.4 loosen the cross-bank test of binary features by one.
 - An upsert that rewrites older files of a Delta or Iceberg table often leaves a reported conflict. Following the replicas' advice after a crash in a restore may lose versions, which was not tried.
+- A restart while parts still wait after a bank's first fit may put them into the baseline.
 - With 12-hour parts at the counterparties, an incident was still open 14 steps after a restart. A `backup-bank` as root may leave `directive-keys` unreadable to the client. One round of the 40M bank took 12.6 s.
 - Helm's Secrets lack `started`. The weighting's timeout does not grow with the banks, and etcd grows at 12,000.
 - `confirm-input` does not reach a standby. A held accounts table can get reader version 4 with 0.3's category codes.

@@ -173,3 +173,10 @@ An earlier run, on a6f718de, had 992 versions, 36 faults and one stall of 66 s a
 Those rest on the test suite and the reproductions. `benchmarks.soak` and the separate machines were not run on 0.5's last commits.
 
 No changed line of `tests/faults/` or `tests/upgrade/` since c6dee05b is less strict. The checker's clip bound follows the new rule for updates from before a rollback, and it now recomputes `rollback_version`.
+
+| Check of the release | Result |
+|---|---|
+| The 139 reproductions of 0.4's bugs | 136 passed every run; three of those ran on 2791cd29. One shows the intended refusal of a bank of 0.3. One had a harness error in one of three runs. One missed its phantoms under load, which is [an open bug](bugs/parts-during-a-scan-wait-for-the-next.md) |
+| The live upgrade from 0.4 | Stopped for time after 52 checks, all passed. Repeated on 2791cd29: **60 of 62.** It had [a false drop](bugs/suspended-bank-got-a-false-drop.md) and [held healthy versions](bugs/gate-held-healthy-versions-in-the-upgrade.md). Each bank had every true row once, and both releases' versions verified |
+| Stored data of 0.1 to 0.4 | `tests/upgrade/`: 86 passed, and the expected failure for earlier suspicions. The scenario's `--offline-from` was not run |
+| The demo, from a wheel outside the checkout | It passed, with the README's table and no false alarm |
